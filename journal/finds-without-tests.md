@@ -2,7 +2,7 @@
 
 This loses readings, and still needs its entry and its expected failure:
 
-- **Beside two liars, meters' probes and copies fill a network that carries about 110,000 datagrams a second.** It cost [105 readings of five million, and 1 to 18% of ten million](the-bad-day-on-separate-machines.md). In one run a slow honest node also [stopped following its peers' lanes](the-flat-profile.md#a-slow-node-stops-following) for 45 s. Fewer notes and fewer probes are fixes left to try.
+- **Beside two liars, meters' probes and copies fill a network that carries about 110,000 datagrams a second.** It cost [105 readings of five million, and 1 to 18% of ten million](the-bad-day-on-separate-machines.md). Fewer notes and fewer probes are fixes left to try.
 
 These are leads, and were not shown twice:
 

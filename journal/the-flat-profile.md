@@ -126,7 +126,7 @@ c205d171, which has all of this but the narrower limit, played the same ten mill
 
 It went on verifying, so its peers had their certificates. But it hardly followed their lanes, and so gave no acks, and beside two liars an honest receipt needs it. Meters then asked until the network dropped first copies. From 8 s to 45 it fetched 10 reports a second, asked for 400 ids, and pulled four times.
 
-By reading, and **not reproduced:** late lanes count as a congested link, which cuts all fetches to one trickle and stops pulls from others than the author. Ids are asked of one author at a time, liars included, and of one batch at a time while the debt is large. So the lanes stay late until the arrivals end. That code is the same in both builds.
+We first blamed the rule that takes late lanes for a congested link. The cause was [how few ids a round trip brought](bugs/bug-slow-node-stops-following.md), which is fixed. That code is the same in both builds.
 
 The limit above did not cause it. The trouble began before any relay had 65,536 answers, and that node fetched 350,000 in all, where the others fetched 212,000 to 368,000. We cannot rule out that the clues' bytes helped to tip it.
 

@@ -61,6 +61,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [shuttle](bug-shuttle.md): tiny forks cost a far operator three round trips each.
 - [slow-holder-answers-too-late](bug-slow-holder-answers-too-late.md): a holder with slow jobs only answered requests that had been given up.
 - [slow-lone-holder](bug-slow-lone-holder.md): a reading that only a lagging operator holds is left out.
+- [slow-node-stops-following](bug-slow-node-stops-following.md): a busy operator followed one batch for each round trip, and gave no acks.
 - [slow-syncs](bug-slow-syncs.md): slow disks made every view fail.
 - [slower-lone-holder](bug-slower-lone-holder.md): a reading that only a much slower operator holds is left out.
 - [stall-after-changes](bug-stall-after-changes.md): an outage in a roll-out multiplied a node's memory.

@@ -86,6 +86,8 @@ pub struct Measure {
     pub close_ms: Option<u64>,
     /// The share of the readings that the totals count.
     pub counted: f64,
+    /// The most that the first honest operator was behind an honest peer's lane before the cutoff, as a share of the readings.
+    pub behind: f64,
     /// How often a worker exited and was started again.
     pub restarts: u32,
     /// How many messages the liars invented, changed, delayed or withheld.

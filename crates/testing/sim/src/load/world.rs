@@ -128,9 +128,22 @@ impl World<'_> {
         let due: Vec<_> = self.agenda.lock().extract_if(..=now_ms, |_, _| true).flat_map(|it| it.1).collect();
         due.into_iter().for_each(|(to, cargo)| self.arrive(now_ms, to, cargo));
         self.city.committee.threshold().operators().for_each(|to| self.carry(now_ms, to));
+        if now_ms < CLOSE_MS + CUTOFF_MS && now_ms % 100 < STEP_MS {
+            self.measure.behind = self.measure.behind.max(self.behind());
+        }
         let has_totals = |operator: &Operator| self.hosts[operator.index()].worker.archive().is_published(0);
         let is_done = self.city.honest.iter().all(has_totals);
         self.measure.close_ms = is_done.then(|| now_ms.saturating_sub(CLOSE_MS + CUTOFF_MS));
+    }
+
+    fn behind(&self) -> f64 {
+        let entries = |reader: Operator, author: Operator| {
+            let progress = self.hosts[reader.index()].worker.progress();
+            progress.get(&0).map_or(0, |it| it.lane_entries[author.index()])
+        };
+        let lag =
+            |&author: &Operator| entries(author, author).saturating_sub(entries(self.city.honest[0], author));
+        f64::from(self.city.honest.iter().map(lag).max().unwrap_or(0)) / self.city.parcels.len() as f64
     }
 
     fn arrive(&mut self, now_ms: u64, to: Operator, cargo: Cargo) {

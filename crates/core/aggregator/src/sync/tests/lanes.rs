@@ -130,6 +130,27 @@ fn a_batch_that_waits_for_its_ids_is_not_pulled_whole() {
 }
 
 #[test]
+fn late_lanes_that_are_far_behind_the_stored_reports_neither_wait_for_the_turn_nor_hold_it() {
+    let asked = |late: &[u8], stored: Slot| {
+        let mut rig = Rig { table: Table::new(1_000), ..Rig::new() };
+        rig.cx.tuning.lead_entries = 100;
+        (0..stored)
+            .for_each(|slot| _ = crate::testing::store(&mut rig.table, entry(slot, 1), crate::Origin::Meter));
+        late.iter().for_each(|&author| rig.hear_status(author, author, head(8, 240)));
+        rig.tick();
+        for author in 2..=5 {
+            let lane = branch(author, (20..28).map(|index| passes(30 * index..30 * index + 30, 1)));
+            lane.iter().for_each(|(batch, _)| rig.hear(author, Message::announcing(batch)).unwrap());
+        }
+        let batches =
+            |(to, it)| if let Message::WantIds { gaps, .. } = it { Some((to, gaps.len())) } else { None };
+        Vec::from_iter(rig.run_to(1_000).into_iter().filter_map(batches))
+    };
+    assert_eq!([asked(&[], 500), asked(&[2, 3, 5], 100)], [[(2, 1)]; 2]);
+    assert_eq!(asked(&[2, 3, 5], 500), [(2, 4), (3, 4), (4, 1), (5, 4)]);
+}
+
+#[test]
 fn a_relayed_batch_with_a_wrong_signature_is_held_against_the_peer_only_if_it_came_whole() {
     let (mut rig, (batch, _)) = (Rig::new(), branch(7, [passes(0..60, 1)]).remove(0));
     (0..60).for_each(|slot| _ = rig.table.intern(&entry(slot, 1)));
