@@ -8,6 +8,6 @@
 
 **Fix.** It leaves out the card and the contribution too, unless the operator has signed. Then the others can still finish with them. One that fetched the card before the loss must still run its command again, and so must all if the backup is from an earlier program.
 
-**Test.** The lists of files that are kept and left out, in `crates/bin/gridsum/tests/backups.rs`. On real processes all seven commands of the first case now exit with 0.
+**Test.** The lists of files that are kept and left out, in `crates/bin/gridsum/tests/commands/backups.rs`. On real processes all seven commands of the first case now exit with 0.
 
 **Cost.** None.

@@ -58,7 +58,7 @@ fn main() {
         "peak MiB"
     );
     let (start, mut office) = (Instant::now(), None);
-    step("fetch the roster and the totals", || peak_mib(office.insert(town.open_office()).child.id()));
+    step("fetch the roster and the totals", || peak_mib(office.insert(town.open_office()).child.0.id()));
     let office = office.unwrap();
     step("answer enquiries", || post(&town, &office, &enquiries));
     step("verify and store statements", || post(&town, &office, &statements));
@@ -109,7 +109,7 @@ fn post(town: &Town, office: &Office, requests: &[Request]) -> u64 {
     town.runtime.block_on(
         futures::stream::iter(requests.chunks(batch::REQUESTS_MAX)).for_each_concurrent(POSTS_AT_ONCE, post),
     );
-    peak_mib(office.child.id())
+    peak_mib(office.child.0.id())
 }
 
 /// Runs a command, in whose output so many lines must hold `marker`.

@@ -2,11 +2,9 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
-#[path = "support/memory.rs"]
-mod memory;
-
 use futures::FutureExt;
 use gridsum_client::uplink::{Settings, Transport, Uplink};
+use gridsum_fixtures::Memory;
 use gridsum_meter::{Config, Dealer, Device, Event, Meter, MeterSecret, Recipient};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response};
@@ -15,7 +13,6 @@ use gridsum_protocol::roster::Class;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, Operator, ReportId, Threshold, UnixMs, coap};
-use memory::Memory;
 use std::io::Read;
 use std::net::{TcpListener, UdpSocket};
 use std::time::Duration;

@@ -3,12 +3,12 @@
 use crate::gauge::{Gauge, Sockets};
 use crate::record::Usage;
 use crate::scenario::DistrictLink;
-use crate::testbed::{Port, tail, tethered};
-use anyhow::{Context, Result, bail, ensure};
-use std::fs::{self, File};
+use crate::testbed::{Port, tethered};
+use anyhow::{Result, ensure};
+use gridsum_fixtures::process::{Logged, tail};
+use std::fs::{self};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Stdio};
+use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
@@ -25,9 +25,8 @@ pub struct Gateways {
 }
 
 struct Gateway {
-    child: Child,
+    process: Logged,
     port: Port,
-    log: PathBuf,
 }
 
 impl Gateways {
@@ -46,7 +45,7 @@ impl Gateways {
         for number in 1..=count {
             fs::create_dir_all(logs)?;
             let (port, log) = (Port::reserve()?, logs.join(format!("gateway-{number}.log")));
-            let (mut command, file) = (tethered(program), File::create(&log)?);
+            let mut command = tethered(program);
             command.args(["gateway", "--allow-lab-keys", "--committee"]).arg(committee);
             command.args(["--listen", &port.address().to_string(), "--reports-max", &reports_max]);
             if !links.is_empty() {
@@ -55,18 +54,18 @@ impl Gateways {
             for (position, link) in links.iter().enumerate().skip(number - 1).step_by(count) {
                 command.arg(format!("--link-kbit-s={}={}", DistrictLink::source(position), link.kbit_s));
             }
-            command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
+
             commands.push((command, port, log));
         }
         let ((anchor, dropped), (started, outcome)) = (mpsc::channel(), mpsc::channel());
         std::thread::Builder::new().name("gateways".into()).spawn(move || {
             let spawn = |(mut command, port, log): (std::process::Command, _, _)| {
-                command.spawn().map(|child| Gateway { child, port, log })
+                Logged::start_afresh(&mut command, log).map(|process| Gateway { process, port })
             };
             let _ = started.send(commands.into_iter().map(spawn).collect::<Result<Vec<_>, _>>());
             let _ = dropped.recv();
         })?;
-        let gateways = outcome.recv()?.with_context(|| format!("cannot start {}", program.display()))?;
+        let gateways = outcome.recv()??;
         Ok(Self { gateways, _anchor: anchor })
     }
 
@@ -75,8 +74,12 @@ impl Gateways {
         let deadline = Instant::now() + READY_PATIENCE;
         for gateway in &mut self.gateways {
             while TcpStream::connect(gateway.port.address()).await.is_err() {
-                gateway.check()?;
-                ensure!(Instant::now() < deadline, "a gateway does not listen. {}", tail(&gateway.log));
+                gateway.process.check("a gateway")?;
+                ensure!(
+                    Instant::now() < deadline,
+                    "a gateway does not listen. {}",
+                    tail(&gateway.process.log)
+                );
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
         }
@@ -91,24 +94,9 @@ impl Gateways {
     /// Kills them, and returns what each has used. Fails, with its log, if one had exited by itself.
     pub fn stop(&mut self) -> Result<Vec<Usage>> {
         let sockets = Sockets::sample();
-        let stop =
-            |mut gateway: Gateway| gateway.check().map(|()| Gauge::new(gateway.child.id()).read(&sockets));
+        let stop = |Gateway { mut process, port: _port }| {
+            process.check("a gateway").map(|()| Gauge::new(process.child.0.id()).read(&sockets))
+        };
         self.gateways.drain(..).map(stop).collect()
-    }
-}
-
-impl Gateway {
-    fn check(&mut self) -> Result<()> {
-        match self.child.try_wait()? {
-            Some(status) => bail!("a gateway exited by itself ({status}). {}", tail(&self.log)),
-            None => Ok(()),
-        }
-    }
-}
-
-impl Drop for Gateway {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
     }
 }

@@ -8,16 +8,16 @@ use axum::{Json, routing};
 use futures::stream::{self, BoxStream};
 use gridsum_api::{Archive, Missing, Pieces};
 use gridsum_client::now_ms;
+use gridsum_fixtures::played::Signers;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::cover::{Count, Fate};
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::keys::{Endorsement, OperatorSecrets};
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::{Rehearsal, lab_utility};
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
 use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
+use gridsum_protocol::totals::{Outcome, Publication, Refusal, Statement};
 use gridsum_protocol::{Hash, Interval, MeterId, Operator, Slice, Threshold};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -34,7 +34,7 @@ const DAY_INTERVALS: u64 = 96;
 /// The totals of a committee that began at midnight UTC some days ago.
 pub struct Past {
     committee: Arc<Committee>,
-    signers: Vec<OperatorSecrets>,
+    rehearsal: Rehearsal,
     districts: u32,
     /// One home stands for each district, which tells readers that none has an industrial meter.
     roster: Roster,
@@ -73,7 +73,7 @@ impl Past {
 
         let past = Arc::new(Self {
             committee: committee.clone(),
-            signers: rehearsal.operators,
+            rehearsal,
             districts,
             roster,
             gap,
@@ -136,24 +136,8 @@ impl Past {
     }
 
     fn sign(&self, interval: Interval) -> Arc<Publication> {
-        let statements = self.statements(interval);
-        let summary = Summary {
-            committee: self.committee.fingerprint(),
-            epoch: 0,
-            interval,
-            roster: self.roster.digest(),
-            amendment: None,
-            statements: statements.len() as u32,
-            root: Statement::root(&statements),
-        };
-        let threshold = self.committee.threshold();
-        let signers = threshold.operators().zip(&self.signers).take(threshold.quorum());
-        let sign = |(operator, secrets): (_, &OperatorSecrets)| Endorsement {
-            operator,
-            signature: secrets.signing.sign(&summary.digest()),
-        };
-        let signed = SignedSummary { summary, signatures: signers.map(sign).collect() };
-        Arc::new(Publication { signed, statements })
+        let (count, roster) = (self.committee.threshold().quorum(), self.roster.digest());
+        Arc::new(Signers { of: &self.rehearsal, count, roster }.publish(interval, self.statements(interval)))
     }
 }
 

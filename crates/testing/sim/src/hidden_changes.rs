@@ -10,8 +10,8 @@ use commonware_runtime::deterministic::{self, Context};
 use commonware_runtime::{Clock, Runner as _, Spawner, Supervisor};
 use gridsum_aggregator::message::Message;
 use gridsum_aggregator::{Seat, Tuning};
-use gridsum_fixtures::Keys;
-use gridsum_meter::{Config, Device, Meter, MeterSecret, Network, Record, Storage, StorageError};
+use gridsum_fixtures::{Keys, Memory};
+use gridsum_meter::{Config, Device, Meter, MeterSecret, Network};
 use gridsum_node::ingress::{DatagramIntake, Public, Relay};
 use gridsum_node::membership::{Confirmation, MembershipWriter, Preparation, WorkerIdentity};
 use gridsum_node::peers::{Envelope, Inbox, Transport};
@@ -344,20 +344,6 @@ impl Transport for Port {
     }
 }
 
-#[derive(Default)]
-struct Flash(BTreeMap<Record, Vec<u8>>);
-
-impl Storage for Flash {
-    fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.0.get(&record).cloned())
-    }
-
-    fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError> {
-        self.0.insert(record, bytes.into());
-        Ok(())
-    }
-}
-
 /// A response, and whom it is for. A device's address is its position.
 type Datagram = (usize, Vec<u8>);
 /// A worker, and its socket.
@@ -368,7 +354,7 @@ struct Run {
     links: Arc<Links>,
     sites: Vec<Site>,
     /// The first devices, and then those that replace some.
-    devices: Vec<Device<Flash>>,
+    devices: Vec<Device<Memory>>,
     responses: Arc<Mutex<Vec<Datagram>>>,
 }
 
@@ -384,7 +370,7 @@ impl Run {
         let replacements =
             CHANGED.iter().filter(|_| stage.application.is_some()).map(|it| replacement(stage.keys, *it));
         let device = |(config, entropy): (Config, u8)| {
-            let mut flash = Flash::default();
+            let mut flash = Memory::default();
             Meter::format(&mut flash, &config, None).unwrap();
             Device::new(
                 Meter::open(flash, config, stage.epochs[0].0.clone()).unwrap(),

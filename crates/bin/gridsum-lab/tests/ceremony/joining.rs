@@ -1,9 +1,10 @@
 //! An honest relay, with operators that crash, mishear or stay offline.
 
 use crate::parties::{FIRST, Site, appears, carry_through, details, roll_call};
-use crate::support::{expect, gridsum};
+use crate::support::gridsum;
 use gridsum_ceremony::{encode, files};
 use gridsum_client::access::Access;
+use gridsum_fixtures::process::expect;
 use gridsum_node::Config;
 use std::process::Command;
 

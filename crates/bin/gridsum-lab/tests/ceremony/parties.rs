@@ -1,7 +1,8 @@
 //! The utility and the operators, each a process whose screen the test reads and whose keyboard it has.
 
-use crate::support::{self, Guarded, expect};
+use crate::support::{self};
 use gridsum_ceremony::{Exchange, KeyFolder};
+use gridsum_fixtures::process::{Guarded, expect, poll};
 use gridsum_lab::testbed::Port;
 use gridsum_meter::MeterSecret;
 use gridsum_protocol::roster::Class;
@@ -56,8 +57,11 @@ impl Site {
     pub fn start(&self, arguments: &str) -> Party {
         let screen = NamedTempFile::new().unwrap();
         let output = || screen.as_file().try_clone().unwrap();
-        let process = self.command(arguments).stdin(Stdio::piped()).stdout(output()).stderr(output()).spawn();
-        Party { process: Guarded(process.unwrap()), screen }
+        let mut command = self.command(arguments);
+        Party {
+            process: Guarded::start(command.stdin(Stdio::piped()).stdout(output()).stderr(output())),
+            screen,
+        }
     }
 
     #[track_caller]
@@ -136,12 +140,8 @@ impl Party {
     /// Waits for it to exit with `code`, and returns all that it printed.
     #[track_caller]
     pub fn ends(mut self, code: i32) -> String {
-        let start = Instant::now();
-        while self.process.0.try_wait().unwrap().is_none() {
-            assert!(start.elapsed() < PATIENCE, "it has not stopped:\n{}", self.screen());
-            std::thread::sleep(Duration::from_millis(10));
-        }
-        assert_eq!(self.process.0.wait().unwrap().code(), Some(code), "{}", self.screen());
+        let status = poll(PATIENCE, 10, || self.process.0.try_wait().unwrap());
+        assert_eq!(status.map(|it| it.code()), Some(Some(code)), "{}", self.screen());
         self.screen()
     }
 
@@ -167,9 +167,5 @@ pub fn carry_through(host: Party, mut operators: Vec<Party>) -> Vec<String> {
 
 #[track_caller]
 pub fn appears(file: &Path) {
-    let start = Instant::now();
-    while !file.exists() {
-        assert!(start.elapsed() < PATIENCE, "there is still no {}", file.display());
-        std::thread::sleep(Duration::from_millis(10));
-    }
+    assert!(poll(PATIENCE, 10, || file.metadata().ok()).is_some(), "there is still no {}", file.display());
 }

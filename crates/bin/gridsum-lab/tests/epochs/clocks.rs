@@ -1,7 +1,7 @@
 //! Real nodes whose machines' wall clocks are stepped, underneath every library that they use.
 
 use crate::deployment::{Deployment, METERS, eventually, reports, row};
-use crate::support::expect;
+use gridsum_fixtures::process::expect;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::status::Status;
 use std::fs::File;

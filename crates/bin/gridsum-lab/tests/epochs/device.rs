@@ -1,21 +1,20 @@
 //! A meter that has only datagrams, as firmware does, against real nodes and a real gateway.
 
 use crate::deployment::{Deployment, PATIENCE, eventually, secret};
-use crate::memory::Memory;
 use gridsum_client::access::Access;
 use gridsum_client::now_ms;
+use gridsum_fixtures::Memory;
+use gridsum_fixtures::process::Guarded;
 use gridsum_meter::{Address, Config, Device, Event, Meter, Network};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::roster::Class;
-use std::io::{BufRead, BufReader};
 use std::net::UdpSocket;
-use std::process::{Child, Stdio};
 use std::time::{Duration, Instant};
 
 /// Both meters know only the first committee. One asks the operators for the handover, and the other a gateway.
 pub fn find_the_new_committee(it: &Deployment) {
-    let (_gateway, address) = Gateway::start(it);
+    let (_gateway, address) = start_gateway(it);
     report(it, 2, Network::default());
     report(it, 3, Network { gateways: vec![address], direct: false, ..Network::default() });
 }
@@ -27,12 +26,12 @@ fn a_gateway_keeps_the_handovers_that_nobody_serves_any_more() {
     it.ceremony("epoch1", &[1, 2, 3, 4], 1, "--after epoch0");
     it.handover("epoch1");
     it.write("handovers", "damaged".into());
-    let first_run = Gateway::start(&it);
+    let first_run = start_gateway(&it);
     eventually("the file", || it.path("handovers").metadata().unwrap().len() > 1000);
     drop(first_run);
     (1..=4).for_each(|operator| it.kill_node((operator, 0)));
 
-    let (_gateway, Address { host, port }) = Gateway::start(&it);
+    let (_gateway, Address { host, port }) = start_gateway(&it);
     let client = Access::default().client().unwrap().build().unwrap();
     let request = client.get(format!("http://{host}:{port}/v1/epochs/1"));
     assert_eq!(it.runtime.block_on(async { request.send().await }).unwrap().status(), 200);
@@ -63,21 +62,9 @@ fn report(it: &Deployment, meter: MeterId, network: Network) {
     assert_eq!(device.receipt().unwrap().verify(&it.committee("epoch1")), Ok(Verdict::Saved));
 }
 
-pub struct Gateway(Child);
-
-impl Gateway {
-    pub fn start(it: &Deployment) -> (Self, Address) {
-        let listen = "--listen 127.0.0.1:0 --admin-listen 127.0.0.1:0";
-        let mut command = it.command(&format!("gateway --tokens tokens --handovers handovers {listen}"));
-        let mut gateway = Self(command.stdout(Stdio::piped()).spawn().unwrap());
-        let mut lines = BufReader::new(gateway.0.stdout.take().unwrap()).lines().map(Result::unwrap);
-        let address = lines.find_map(|line| Address::from_url(line.strip_prefix("listening on ")?)).unwrap();
-        (gateway, address)
-    }
-}
-
-impl Drop for Gateway {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
+pub fn start_gateway(it: &Deployment) -> (Guarded, Address) {
+    let listen = "--listen 127.0.0.1:0 --admin-listen 127.0.0.1:0";
+    let mut command = it.command(&format!("gateway --tokens tokens --handovers handovers {listen}"));
+    let (gateway, url) = Guarded::listening(&mut command).unwrap();
+    (gateway, Address::from_url(&url).unwrap())
 }

@@ -2,14 +2,13 @@
 
 use crate::deployment::{Deployment, eventually, own_keys, reports, row};
 use crate::stalls::metric;
-use gridsum_client::now_ms;
+use crate::support::sleep_until;
 use gridsum_node::membership::ByTerm;
 use gridsum_protocol::totals::Statement;
 use gridsum_protocol::{Hash, wire};
 use gridsum_register::{ApprovalFolder, Snapshot};
 use rustix::process::Signal;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 const FOUR: [usize; 4] = [1, 2, 3, 4];
 
@@ -26,7 +25,7 @@ fn statement_after(it: &Deployment, meters: RangeInclusive<u64>, wait_ms: u64) -
         let interval = it.next_interval();
         let due = committee.schedule().opening(interval) + wait_ms;
         let reports = reports(&committee, interval, own_keys(meters.clone()));
-        std::thread::sleep(Duration::from_millis(due.saturating_sub(now_ms())));
+        sleep_until(due);
         it.deliver(&committee, reports);
         statement = it.publication(interval).statements.into_iter().next().filter(|it| it.counted == count);
         statement.is_some()
@@ -143,7 +142,7 @@ fn after_an_export(meters: u64, register: String, answer: impl Fn(&Deployment)) 
     std::thread::scope(|scope| {
         scope.spawn(|| it.deliver(&committee, reports));
         let overdue = committee.schedule().cutoff(interval) + 3_000;
-        std::thread::sleep(Duration::from_millis(overdue.saturating_sub(now_ms())));
+        sleep_until(overdue);
         assert_eq!(FOUR.map(|operator| metric(&it, operator, "gridsum_disowning_unconfirmed")), [1; 4]);
         it.run(3, &format!("totals --interval {interval}"));
         answer(&it);
@@ -233,7 +232,7 @@ fn nor_any_home_while_they_have_never_been_read() {
     std::thread::scope(|scope| {
         scope.spawn(|| it.deliver(&committee, reports));
         let overdue = committee.schedule().cutoff(interval) + 3_000;
-        std::thread::sleep(Duration::from_millis(overdue.saturating_sub(now_ms())));
+        sleep_until(overdue);
         it.run(3, &format!("totals --interval {interval}"));
         std::fs::copy(it.path("late.csv"), it.path("register.new")).unwrap();
         std::fs::rename(it.path("register.new"), it.path("register.csv")).unwrap();

@@ -1,13 +1,13 @@
 //! A gateway between an announcement and its handover.
 
 use crate::deployment::{Deployment, eventually, own_keys, reports};
-use crate::support::Guarded;
 use gridsum_client::now_ms;
+use gridsum_fixtures::process::Guarded;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{Request, Response};
 use gridsum_protocol::rehearsal::LAB_TOKEN;
 use gridsum_protocol::{Interval, coap};
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::process::Stdio;
 use std::time::Duration;
@@ -29,12 +29,9 @@ impl Gateway {
     fn start(it: &Deployment, tokens: &str, input: Stdio) -> Self {
         let mut command =
             it.command(&format!("gateway --listen 127.0.0.1:0 --admin-listen 127.0.0.1:0 --tokens {tokens}"));
-        command.stdin(input);
-        let (mut process, mut line) =
-            (Guarded(command.stdout(Stdio::piped()).spawn().unwrap()), String::new());
-        BufReader::new(process.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        let (process, url) = Guarded::listening(command.stdin(input)).unwrap();
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        socket.connect(line.trim().trim_start_matches("listening on http://")).unwrap();
+        socket.connect(url.trim_start_matches("http://")).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
         let gateway = Self { socket, _process: process };
         eventually("the time", || gateway.ask(Request::time(0, true)).is_some());

@@ -1,9 +1,11 @@
 //! A stall that hides a handover for longer than its notice, with real nodes, a real gateway and real meters.
 
 use crate::deployment::{Deployment, METERS, eventually, row, secret};
-use crate::device::Gateway;
-use crate::memory::Memory;
+use crate::device::start_gateway;
+use crate::support::sleep_until;
 use gridsum_client::now_ms;
+use gridsum_fixtures::Memory;
+use gridsum_fixtures::process::Guarded;
 use gridsum_meter::{Config, Device, Meter, Network};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::roster::Class;
@@ -32,7 +34,7 @@ fn a_stall_that_hides_the_handover_to_a_newcomer_loses_no_reading() {
     it.amend("roster change --enrol home.csv");
     let (old, new) = (it.committee("epoch0"), it.ceremony("epoch1", &[1, 2, 3, 5], 2, "--after epoch0"));
     [0, 1].into_iter().for_each(|worker| it.start_node((5, worker)));
-    let (_gateway, address) = Gateway::start(&it);
+    let (_gateway, address) = start_gateway(&it);
     eventually("the announcement", || it.history().len() == 2);
     let adopting = it.history()[1]["adopted_in"].as_u64().unwrap() + NOTICE + 1;
 
@@ -49,13 +51,10 @@ fn a_stall_that_hides_the_handover_to_a_newcomer_loses_no_reading() {
     let down = [(3, 1), (4, 1)];
     down.into_iter().for_each(|worker| it.kill_node(worker));
     for interval in intervals.clone() {
-        std::thread::sleep(Duration::from_millis(
-            (old.schedule().close(interval) + 200).saturating_sub(now_ms()),
-        ));
+        sleep_until(old.schedule().close(interval) + 200);
         let mut submit = it.command(&format!("meter submit --dir home --wh {HOME} --interval {interval}"));
-        let mut submit = submit.stderr(std::process::Stdio::null()).spawn().unwrap();
-        std::thread::sleep(Duration::from_millis(old.schedule().cutoff(interval).saturating_sub(now_ms())));
-        submit.kill().and_then(|()| submit.wait()).unwrap();
+        let _killed_at_the_cutoff = Guarded::start(submit.stderr(std::process::Stdio::null()));
+        sleep_until(old.schedule().cutoff(interval));
     }
     devices.into_iter().for_each(|device| device.join().unwrap());
     assert_eq!(it.history().len(), 2, "the stall did not hide the handover");

@@ -1,14 +1,14 @@
 //! Amendments while two operators lie, and others are killed.
 
 use crate::deployment::{Deployment, METERS, eventually, row, secret};
+use crate::support::sleep_until;
 use crate::town::Town;
 use gridsum_ceremony::files::read_secrets;
 use gridsum_protocol::amendment::{Place, RosterChange};
 use gridsum_protocol::application::Application;
 use gridsum_protocol::roster::{Class, Enrolment};
-use gridsum_protocol::{Interval, MeterId, UnixMs, wire};
+use gridsum_protocol::{Interval, MeterId, wire};
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 const SEVEN: [usize; 7] = [1, 2, 3, 4, 5, 6, 7];
 const LIARS: [usize; 2] = [4, 6];
@@ -164,10 +164,6 @@ fn kill_across_cutoff(it: &mut Deployment, interval: Interval, operator: usize) 
     it.kill_node((operator, 0));
     sleep_until(schedule.cutoff(interval) + 300);
     it.start_node((operator, 0));
-}
-
-fn sleep_until(time: UnixMs) {
-    std::thread::sleep(Duration::from_millis(time.saturating_sub(gridsum_client::now_ms())));
 }
 
 fn assert_lies_were_heard_and_blamed_on_liars(it: &Deployment) {

@@ -12,8 +12,6 @@ mod gateway;
 mod handing_in;
 mod hidden_handover;
 mod liars;
-#[path = "../../../../edge/client/tests/support/memory.rs"]
-mod memory;
 mod office;
 mod outages;
 mod overlap;
@@ -30,6 +28,7 @@ mod timetable;
 mod town;
 mod workers;
 
+use gridsum_fixtures::process::expect;
 use gridsum_lab::testbed::Port;
 use std::path::Path;
 use std::process::Command;
@@ -49,14 +48,14 @@ fn the_example_takes_seven_operators_through_a_roll_out_rotations_and_a_lost_key
     // A real meter has its own disk. This one is shared with every other test, and stalls for longer than the cutoff.
     let homes = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     example.env("HOMES", homes.path());
-    assert!(support::expect(0, &mut example).contains("and 2 more were billed. No interval was missed."));
+    assert!(expect(0, &mut example).contains("and 2 more were billed. No interval was missed."));
 }
 
 /// It plays the measured homes if they are at hand, and otherwise generated ones.
 #[test]
 fn the_example_bills_a_week_as_the_plain_readings_would() {
     let (_turn, folder) = (support::Turn::wait(), tempfile::tempdir().unwrap());
-    let text = support::expect(0, &mut example("bills.sh", folder.path()));
+    let text = expect(0, &mut example("bills.sh", folder.path()));
     for verdict in ["All 105 invoices are equal", "Harbour closes in every band", "Hill shows its cheat"] {
         assert!(text.contains(verdict), "{text}");
     }
@@ -71,7 +70,7 @@ fn the_example_does_a_days_work_on_a_running_committee() {
     example.env("PORTS", numbers.join(" ")).env(gridsum_lab::mirror::OFF_VARIABLE, "1");
     let memory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     example.env("FOLDER", memory.path().join("day"));
-    assert!(support::expect(0, &mut example).contains("Done: roster silent audit backup"));
+    assert!(expect(0, &mut example).contains("Done: roster silent audit backup"));
 }
 
 /// A script in `examples/`, which finds the programs by way of `folder`.

@@ -1,14 +1,14 @@
 //! Amendments while nodes are down.
 
 use crate::deployment::{Deployment, eventually, own_keys, reports, row};
-use crate::support::Guarded;
+use crate::support::copy_whole;
 use crate::workers::cross;
+use gridsum_fixtures::process::Guarded;
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
-use rustix::process::{Pid, Signal, kill_process};
-use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use rustix::process::Signal;
+use std::process::Stdio;
 
 #[test]
 fn the_roster_and_the_committee_change_with_two_of_seven_down_at_every_step() {
@@ -56,13 +56,12 @@ fn a_utility_that_looks_only_after_the_handover_learns_of_it_from_the_old_commit
     let mut it = Deployment::start();
     let new = it.ceremony("epoch1", &[11, 12, 13, 14], 1, "--after epoch0");
     let mut wait = it.command("epoch wait epoch1/committee.toml --wait 180");
-    let mut utility = Guarded(wait.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
-    let mut said = BufReader::new(utility.0.stderr.take().unwrap()).lines();
-    assert!(said.any(|line| line.unwrap().contains("Waiting")));
-    kill_process(Pid::from_child(&utility.0), Signal::STOP).unwrap();
+    let (mut utility, mut said) = Guarded::logging(wait.stdout(Stdio::null()));
+    assert!(said.any(|line| line.contains("Waiting")));
+    utility.signal(Signal::STOP);
     hand_over_to_newcomers_who_then_vanish(&mut it, &new);
     eventually("the old keys to be erased", || is_erased(&it, 1));
-    kill_process(Pid::from_child(&utility.0), Signal::CONT).unwrap();
+    utility.signal(Signal::CONT);
     assert!(utility.0.wait().unwrap().success(), "{:?}", said.last());
 }
 
@@ -94,8 +93,7 @@ fn an_old_epochs_pads_are_erased_even_without_the_next_keys_and_after_a_failure(
 /// as they were before their first start. Returns the new committee's first interval.
 fn hand_over_to_newcomers_who_then_vanish(it: &mut Deployment, new: &Committee) -> Interval {
     for operator in 11..=14 {
-        let folders = [format!("op{operator}"), format!("unused{operator}")].map(|name| it.path(&name));
-        assert!(Command::new("cp").arg("-Rp").args(folders).status().unwrap().success());
+        copy_whole(&it.path(&format!("op{operator}")), &it.path(&format!("unused{operator}")));
         it.start_node((operator, 0));
     }
     for operator in 1..=4 {

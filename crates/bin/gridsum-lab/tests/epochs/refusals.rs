@@ -1,6 +1,7 @@
 //! Who and what a running committee turns away.
 
 use crate::deployment::{Deployment, METERS, eventually, own_keys, reports, row};
+use crate::support::copy_whole;
 use gridsum_ceremony::files::read_secrets;
 use gridsum_client::Delivery;
 use gridsum_protocol::Operator;
@@ -13,7 +14,6 @@ use gridsum_protocol::report::Report;
 use gridsum_protocol::upload::Upload;
 use gridsum_protocol::{Hash, wire};
 use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
 
 /// Other bytes under a parcel's tickets.
 fn relabel(parcel: &Parcel, report: Vec<u8>) -> Parcel {
@@ -125,8 +125,7 @@ fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
 fn a_removed_operator_and_its_epochs_reports_are_refused() {
     let mut it = Deployment::start_on_time(&[1, 2, 3, 4]);
     let old = it.committee("epoch0");
-    let copy = Command::new("cp").arg("-a").args([it.path("op4/keys"), it.path("kept-keys")]).status();
-    assert!(copy.unwrap().success());
+    copy_whole(&it.path("op4/keys"), &it.path("kept-keys"));
     it.write("home.csv", it.run(0, "meter init --dir home --meter 100 --district Harbour"));
     it.amend("roster change --enrol home.csv");
 

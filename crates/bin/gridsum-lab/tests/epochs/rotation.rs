@@ -2,9 +2,10 @@
 
 use crate::deployment::{Deployment, METERS, eventually, row};
 use crate::pads::block_pads;
-use crate::support::Guarded;
+use crate::support::copy_whole;
 use gridsum_ceremony::{KeyFolder, RotationFile};
 use gridsum_client::access::Access;
+use gridsum_fixtures::process::{Guarded, Logged};
 use gridsum_lab::testbed::Port;
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
@@ -20,11 +21,7 @@ fn a_rotation_names_whom_it_waits_for_and_a_member_without_its_secrets_raises_an
     restart_fourth(&mut it, &admin);
     eventually("no alarm", || has_metric(&it, &admin, "gridsum_epochs_without_secrets 0"));
 
-    let log = std::fs::File::create(it.path("rotate.log")).unwrap();
-    let rotate = |operator| {
-        let mut command = it.command(&format!("ceremony rotate --dir op{operator} --wait 3m"));
-        Guarded(command.stderr(log.try_clone().unwrap()).spawn().unwrap())
-    };
+    let rotate = |operator| rotate(&it, operator);
     let first_three = [1, 2, 3].map(rotate);
     let said = || std::fs::read_to_string(it.path("rotate.log")).unwrap();
     eventually("the wait", || said().contains("waiting for the card of operator 4 (\"Op4\")\n"));
@@ -44,11 +41,7 @@ fn a_rotation_names_whom_it_waits_for_and_a_member_without_its_secrets_raises_an
 #[test]
 fn a_rotation_waits_until_a_worker_on_another_machine_has_the_new_keys() {
     let it = with_a_far_worker();
-    let log = std::fs::File::create(it.path("rotate.log")).unwrap();
-    let mut commands = FOUR.map(|operator| {
-        let mut command = it.command(&format!("ceremony rotate --dir op{operator} --wait 3m"));
-        Guarded(command.stderr(log.try_clone().unwrap()).spawn().unwrap())
-    });
+    let mut commands = FOUR.map(|operator| rotate(&it, operator));
     let said = || std::fs::read_to_string(it.path("rotate.log")).unwrap();
     let has = |operator, file| it.keys(operator).rotation_file(1, file).exists();
     eventually("the others", || {
@@ -67,8 +60,7 @@ fn a_rotation_waits_until_a_worker_on_another_machine_has_the_new_keys() {
 #[test]
 fn a_worker_that_cannot_use_its_copy_of_the_keys_is_still_waited_for() {
     let it = with_a_far_worker();
-    let rotate = |operator| it.command(&format!("ceremony rotate --dir op{operator} --wait 3m")).spawn();
-    let mut commands = FOUR.map(|operator| Guarded(rotate(operator).unwrap()));
+    let mut commands = FOUR.map(|operator| rotate(&it, operator));
     let file = |file| it.keys(4).rotation_file(1, file);
     eventually("operator 4's keys", || file(RotationFile::Kept).exists());
     for name in it.files("op4/keys", "epoch-1-").into_iter().filter(|name| !name.ends_with(".draft")) {
@@ -118,8 +110,7 @@ fn a_rotation_that_a_liar_has_held_back_does_not_void_the_ceremony_that_replaces
     let mut it = Deployment::start();
     // A node that cannot write its pads signs for nothing.
     [3, 4].into_iter().for_each(|operator| block_pads(&it, operator));
-    let rotate = |operator| it.command(&format!("ceremony rotate --dir op{operator} --wait 3m")).spawn();
-    for mut command in FOUR.map(|operator| Guarded(rotate(operator).unwrap())) {
+    for mut command in FOUR.map(|operator| rotate(&it, operator)) {
         assert!(command.0.wait().unwrap().success());
     }
     std::fs::remove_file(it.keys(3).approved_file(&it.keys(3).approved(1)[0])).unwrap();
@@ -212,8 +203,13 @@ fn the_check_fails_for_keys_that_were_backed_up_before_an_announcement() {
     );
 }
 
+/// All operators' commands write to `rotate.log`.
+fn rotate(it: &Deployment, operator: usize) -> Guarded {
+    let mut command = it.command(&format!("ceremony rotate --dir op{operator} --wait 3m"));
+    Logged::start(&mut command, it.path("rotate.log")).unwrap().child
+}
+
 fn copy(it: &Deployment, from: &str, to: &str) {
     let _ = std::fs::remove_dir_all(it.path(to));
-    let copied = std::process::Command::new("cp").arg("-a").args([it.path(from), it.path(to)]).status();
-    assert!(copied.unwrap().success());
+    copy_whole(&it.path(from), &it.path(to));
 }

@@ -1,9 +1,8 @@
 //! The cutoff changes at a boundary.
 
 use crate::deployment::{Deployment, METERS, own_keys, reports};
-use gridsum_client::now_ms;
+use crate::support::sleep_until;
 use gridsum_protocol::answer::Verdict;
-use std::time::Duration;
 
 #[test]
 fn a_handover_moves_the_cutoff_from_its_first_interval_on() {
@@ -21,7 +20,7 @@ fn a_handover_moves_the_cutoff_from_its_first_interval_on() {
             (committee, reports(committee, interval, own_keys(1..=METERS)), verdict)
         },
     );
-    std::thread::sleep(Duration::from_millis(moment.saturating_sub(now_ms())));
+    sleep_until(moment);
     let status: serde_json::Value =
         serde_json::from_str(&it.ask((1, 0), "/v1/status", None).unwrap().1).unwrap();
     let open = status["intervals"].as_array().unwrap().iter().find(|open| open["interval"] == boundary);

@@ -1,6 +1,7 @@
 //! Meters that report in every interval, whatever becomes of the roster and the committee, and check the totals.
 
 use crate::deployment::{Deployment, PATIENCE, eventually, row, secret};
+use crate::support::sleep_until;
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
 use gridsum_client::{SendOptions, Uploader, now_ms};
@@ -16,7 +17,6 @@ use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 use tokio::runtime::Runtime;
 
 /// Added to a meter's number, it gives its second key.
@@ -128,7 +128,7 @@ impl Town {
     ) -> usize {
         let (opening, cutoff) =
             (committee.schedule().opening(interval), committee.schedule().cutoff(interval));
-        std::thread::sleep(Duration::from_millis((opening + 300).saturating_sub(now_ms())));
+        sleep_until(opening + 300);
         let (ids, sent_ms): (Vec<_>, _) = (reports.iter().map(Parcel::id).collect(), now_ms());
         let deliveries = self.runtime.block_on(async {
             let uploader = Uploader::new(committee.clone(), crate::deployment::uploading()).unwrap();

@@ -1,6 +1,7 @@
 //! The demo, and what the README asks of a newcomer.
 
-use crate::support::{Turn, expect, gridsum};
+use crate::support::{Turn, gridsum};
+use gridsum_fixtures::process::expect;
 use rustix::process::{Pid, Signal, kill_process_group};
 use std::fs;
 use std::io::{BufRead, BufReader};

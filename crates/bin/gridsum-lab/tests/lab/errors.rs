@@ -1,11 +1,12 @@
 //! Bad input is explained, and a run leaves no process behind however it ends.
 
 use crate::played::Played;
-use crate::support::{Turn, expect};
+use crate::support::Turn;
+use gridsum_fixtures::process::{expect, poll};
 use std::fs;
 use std::io::{BufRead, BufReader, Read};
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 #[test]
 fn bad_input_is_named_before_anything_starts() {
@@ -36,14 +37,9 @@ fn no_node_outlives_its_run() {
         assert_eq!(nodes.len(), 14, "seven nodes and their anchors");
         kill(signal, &run.id().to_string());
         assert_eq!(run.wait().unwrap().code(), code);
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while nodes
-            .iter()
-            .any(|pid| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty()))
-        {
-            assert!(Instant::now() < deadline, "a node survived {signal}");
-            std::thread::sleep(Duration::from_millis(50));
-        }
+        let lives = |pid| fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|line| !line.is_empty());
+        let gone = poll(Duration::from_secs(60), 50, || (!nodes.iter().any(lives)).then_some(()));
+        assert!(gone.is_some(), "a node survived {signal}");
     }
 }
 

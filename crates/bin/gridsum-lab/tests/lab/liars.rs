@@ -1,7 +1,8 @@
 //! Two colluders follow each strategy, and cost no right answer. They are the first two leaders of interval 0.
 
 use crate::played::Played;
-use crate::support::{Running, expect, gridsum, town};
+use crate::support::{Running, gridsum, town};
+use gridsum_fixtures::process::expect;
 use gridsum_lab::scenario::{Behaviour, Row, Script};
 use serde_json::Value;
 use std::collections::BTreeSet;

@@ -1,7 +1,8 @@
 //! Meters that share a thin link.
 
 use crate::played::Played;
-use crate::support::{expect, gridsum};
+use crate::support::gridsum;
+use gridsum_fixtures::process::expect;
 
 /// The checker sees to it that no reading was saved sooner than the link allows.
 #[test]

@@ -1,11 +1,11 @@
 //! A run on many machines, played here by processes that share only the scenario.
 
 use crate::played::Played;
-use crate::support::{Guarded, Turn, expect};
+use crate::support::Turn;
 use gridsum_client::now_ms;
+use gridsum_fixtures::process::{Guarded, Logged, expect};
 use gridsum_lab::mirror;
 use gridsum_lab::testbed::Port;
-use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
@@ -42,7 +42,7 @@ fn machines_that_share_no_disk_make_one_record() {
         node.env("RUNTIME_DIRECTORY", format!("node-{index}/run"));
         // A node must also outlive a log that it cannot write.
         let log = std::fs::File::options().write(true).open("/dev/full").map_or(Stdio::null(), Stdio::from);
-        Guarded(node.stdout(Stdio::null()).stderr(log).spawn().unwrap())
+        Guarded::start(node.stdout(Stdio::null()).stderr(log))
     };
     let _nodes: Vec<_> = (0..7).map(start).collect();
     std::thread::scope(|scope| {
@@ -68,8 +68,8 @@ fn machines_that_share_no_disk_make_one_record() {
     assert!(expect(3, &mut played.gridsum(&stranger)).contains("same --seed"));
 }
 
-#[test]
-fn a_worker_restarts_from_its_slice_without_reading_the_roster_and_scans_again_if_the_slice_is_damaged() {
+/// The folder `node` of a worker whose peers are nowhere, and whose run begins in an hour.
+fn lone_worker() -> (Played, [Port; 3]) {
     let played = Played::generate("--meters 40");
     let ports = [(); 3].map(|()| Port::reserve().unwrap());
     let own = format!("{}:{}:{}", ports[0].address(), ports[1].address().port(), ports[2].address().port());
@@ -77,11 +77,16 @@ fn a_worker_restarts_from_its_slice_without_reading_the_roster_and_scans_again_i
     let hosts = Vec::from_iter([own].into_iter().chain(others)).join(",");
     let prepare = format!("lab prepare scenario --hosts {hosts} --index 0 --state state --dir node");
     expect(0, &mut played.gridsum(&format!("{prepare} --zero-at {}", now_ms() + 3_600_000)));
+    (played, ports)
+}
+
+#[test]
+fn a_worker_restarts_from_its_slice_without_reading_the_roster_and_scans_again_if_the_slice_is_damaged() {
+    let (played, _ports) = lone_worker();
     // Returns the log, up to the line that says that it serves or that it cannot.
     let start = || {
         let mut node = played.gridsum("node --config node/node.toml");
-        let mut node = Guarded(node.env(mirror::OFF_VARIABLE, "1").stderr(Stdio::piped()).spawn().unwrap());
-        let lines = BufReader::new(node.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let (_node, lines) = Guarded::logging(node.env(mirror::OFF_VARIABLE, "1"));
         lines.take_while(|line| !line.contains("serving worker=")).collect::<String>()
     };
     let damage = |path: &Path| {
@@ -105,17 +110,10 @@ fn a_worker_restarts_from_its_slice_without_reading_the_roster_and_scans_again_i
 
 #[test]
 fn a_damaged_roster_does_not_replace_a_sound_public_copy_and_is_not_read_again_and_again() {
-    let played = Played::generate("--meters 40");
-    let ports = [(); 3].map(|()| Port::reserve().unwrap());
-    let own = format!("{}:{}:{}", ports[0].address(), ports[1].address().port(), ports[2].address().port());
-    let others = (1..14).map(|number| format!("127.0.1.{number}:1"));
-    let hosts = Vec::from_iter([own].into_iter().chain(others)).join(",");
-    let prepare = format!("lab prepare scenario --hosts {hosts} --index 0 --state state --dir node");
-    expect(0, &mut played.gridsum(&format!("{prepare} --zero-at {}", now_ms() + 3_600_000)));
+    let (played, _ports) = lone_worker();
     let start = || {
-        let log = std::fs::File::create(played.path("log")).unwrap();
         let mut node = played.gridsum("node --config node/node.toml");
-        Guarded(node.env(mirror::OFF_VARIABLE, "1").stderr(log).spawn().unwrap())
+        Logged::start_afresh(node.env(mirror::OFF_VARIABLE, "1"), played.path("log")).unwrap()
     };
     let until = |holds: &dyn Fn() -> bool| {
         let held = (0..1800).any(|_| {

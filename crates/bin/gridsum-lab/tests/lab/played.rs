@@ -1,6 +1,7 @@
 //! A scenario's folder and its record, read as plain text and with none of the lab's code.
 
-use crate::support::{Turn, expect, gridsum, print_logs};
+use crate::support::{Turn, gridsum, print_logs};
+use gridsum_fixtures::process::expect;
 use serde_json::Value;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;

@@ -1,6 +1,7 @@
 //! Readers, and questions about the past, share nothing with the open interval.
 
 use crate::support::{Running, town};
+use gridsum_fixtures::process::expect;
 use gridsum_lab::scenario::{Row, Scenario, Script};
 use gridsum_lab::siege::{Http2, Siege, connect};
 use gridsum_meter::Dealer;
@@ -106,7 +107,7 @@ fn a_siege_of_every_route_costs_no_reading_and_stops_no_audit() {
         assert_eq!(running.publication(interval).statements.pop().unwrap().counted, 100);
     }
     let mut audit = crate::support::gridsum("audit --interval 1 --committee");
-    crate::support::expect(0, audit.arg(running.committee_file()));
+    expect(0, audit.arg(running.committee_file()));
     assert!(!siege.is_finished());
     assert!(tally.requests.load(Relaxed) > 1000 && tally.bytes_taken.load(Relaxed) > 0, "{tally}");
 }

@@ -1,7 +1,8 @@
 //! Totals are exact, whatever meters do and whatever the committee's shape.
 
 use crate::played::Played;
-use crate::support::{Running, expect, gridsum, town};
+use crate::support::{Running, gridsum, town};
+use gridsum_fixtures::process::expect;
 use std::fmt::Write;
 use std::fs;
 

@@ -1,7 +1,8 @@
 //! `gridsum gateway`, and meters whose gateways fail or lie.
 
-use crate::support::{Running, expect, gridsum, status_text};
+use crate::support::{Running, gridsum, sleep_until, status_text};
 use crate::{Daemon, Home, OTHERS_WH, committee, total};
+use gridsum_fixtures::process::expect;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::wire;
 use std::io::{Read, Write};
@@ -91,8 +92,8 @@ fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
     assert_eq!(total(&running), (OTHERS_WH + 10 * 1000, 60));
     assert!(submit(62, 1, &format!("--gateway {good} --no-direct")).0.contains("late"));
 
-    expect(0, std::process::Command::new("sh").args(["-c", &format!("kill {}", gateway.child.id())]));
-    assert!(gateway.child.wait().unwrap().success());
+    gateway.child.signal(rustix::process::Signal::TERM);
+    assert!(gateway.child.0.wait().unwrap().success());
 }
 
 #[test]
@@ -103,9 +104,7 @@ fn under_a_long_cutoff_a_meter_gets_fresh_times_by_every_route() {
     let (_gateway, url) = start(&running, "");
     let schedule = *running.testbed.committee().schedule();
     assert!(schedule.has_long_cutoff());
-    std::thread::sleep(std::time::Duration::from_millis(
-        schedule.close(0).saturating_sub(gridsum_client::now_ms()),
-    ));
+    sleep_until(schedule.close(0));
     let through = |transport| format!("--gateway {url} --no-direct --transport {transport}");
     std::thread::scope(|scope| {
         for (meter, route) in (51..).zip([String::new(), through("udp"), through("http")]) {

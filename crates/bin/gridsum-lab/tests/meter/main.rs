@@ -9,6 +9,7 @@ mod submit;
 mod support;
 mod transport;
 
+use gridsum_fixtures::process::Guarded;
 use gridsum_lab::scenario::{Scenario, Script};
 use gridsum_meter::Identity;
 use gridsum_protocol::MeterId;
@@ -16,7 +17,7 @@ use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::roster::Class;
 use std::io::{BufRead, BufReader, Lines};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 use support::{Running, gridsum, town};
@@ -75,7 +76,7 @@ impl Home {
 
 /// A process that runs until this is dropped, and is then killed.
 struct Daemon {
-    child: Child,
+    child: Guarded,
     output: Lines<BufReader<std::io::PipeReader>>,
 }
 
@@ -83,13 +84,13 @@ impl Daemon {
     fn start(mut command: Command) -> Self {
         let (reader, writer) = std::io::pipe().unwrap();
         let child =
-            command.stdin(Stdio::piped()).stdout(writer.try_clone().unwrap()).stderr(writer).spawn().unwrap();
+            Guarded::start(command.stdin(Stdio::piped()).stdout(writer.try_clone().unwrap()).stderr(writer));
         Self { child, output: BufReader::new(reader).lines() }
     }
 
     /// Reads on to the next line that holds `text`. A program that never says it is killed, so that the test fails.
     fn wait_for(&mut self, text: &str) -> String {
-        let ((_waiting, ended), kill) = (mpsc::channel::<()>(), format!("kill -9 {}", self.child.id()));
+        let ((_waiting, ended), kill) = (mpsc::channel::<()>(), format!("kill -9 {}", self.child.0.id()));
         std::thread::spawn(move || {
             if ended.recv_timeout(DAEMON_PATIENCE) == Err(mpsc::RecvTimeoutError::Timeout) {
                 let _ = Command::new("sh").args(["-c", &kill]).status();
@@ -97,12 +98,5 @@ impl Daemon {
         });
         let mut lines = self.output.by_ref().map(Result::unwrap).inspect(|line| eprintln!("{line}"));
         lines.find(|line| line.contains(text)).unwrap_or_else(|| panic!("it ended without saying {text:?}"))
-    }
-}
-
-impl Drop for Daemon {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
     }
 }

@@ -1,8 +1,9 @@
 //! `gridsum-meter run`: registers from each kind of source end up in a published total.
 
-use crate::support::{Running, expect, gridsum};
+use crate::support::{Running, gridsum, sleep_until};
 use crate::{Daemon, Home, OTHERS_WH, committee, total};
 use gridsum_client::now_ms;
+use gridsum_fixtures::process::expect;
 use gridsum_lab::keys::Keys;
 use gridsum_lab::scenario::Script;
 use gridsum_lab::testbed::Port;
@@ -28,7 +29,7 @@ fn telegrams_and_csv_end_up_in_the_total() {
     let close = running.testbed.committee().schedule().close(0);
     let last = close.div_ceil(1000);
     let span = Span { first: last - 60, last };
-    sleep(Duration::from_millis(close.saturating_sub(now_ms())));
+    sleep_until(close);
     scope(|scope| {
         scope.spawn(|| through_a_terminal_with_a_restart(&running, span));
         scope.spawn(|| through_a_socket_that_drops(&running, span));
@@ -193,10 +194,10 @@ fn from_a_file(running: &Running, span: Span) {
 fn from_csv(running: &Running, span: Span) {
     let mut meter = Daemon::start(Home::new(running, 54).meter("run --csv"));
     let rows = format!("time,import_wh,export_wh\n{},1000,50\noops\n{},1420,170\n", span.first, span.last);
-    meter.child.stdin.take().unwrap().write_all(rows.as_bytes()).unwrap();
+    meter.child.0.stdin.take().unwrap().write_all(rows.as_bytes()).unwrap();
     meter.wait_for("line 3");
     meter.wait_for("interval 0: saved");
-    assert!(meter.child.wait().unwrap().success());
+    assert!(meter.child.0.wait().unwrap().success());
 }
 
 fn telegrams(seconds: RangeInclusive<u64>, serial: &str) -> String {

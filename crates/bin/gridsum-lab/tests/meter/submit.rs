@@ -1,7 +1,8 @@
 //! `gridsum-meter init` and `gridsum-meter submit`.
 
-use crate::support::{Running, expect, gridsum};
+use crate::support::{Running, gridsum};
 use crate::{Home, OTHERS_WH, committee, scenario, total};
+use gridsum_fixtures::process::expect;
 use gridsum_protocol::roster::Class;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;

@@ -1,9 +1,10 @@
 //! Datagrams to the operators, and HTTP through a gateway where a firewall stops them.
 
-use crate::support::{Running, expect};
+use crate::support::Running;
 use crate::{Daemon, Home, OTHERS_WH, scenario, total};
 use gridsum_client::now_ms;
 use gridsum_client::uplink::probe;
+use gridsum_fixtures::process::expect;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response, Subject};
 use gridsum_protocol::keys::Signature;
@@ -108,7 +109,7 @@ fn a_run_waits_for_its_moment_in_the_window(running: &Running, firewall: &Mutex<
     assert!(moment(last) > schedule.close(0) + schedule.window_ms / 2);
     let mut meter = Daemon::start(Home::new(running, last).meter("run --csv"));
     let [start, close] = [schedule.start(0), schedule.close(0)].map(|ms| ms.div_ceil(1000));
-    write!(meter.child.stdin.take().unwrap(), "time,import_wh,export_wh\n{start},0,0\n{close},1001,1\n")
+    write!(meter.child.0.stdin.take().unwrap(), "time,import_wh,export_wh\n{start},0,0\n{close},1001,1\n")
         .unwrap();
     meter.wait_for("interval 0: saved");
     assert!(firewall.lock().first(last).unwrap().at_ms >= moment(last));

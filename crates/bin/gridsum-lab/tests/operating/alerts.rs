@@ -1,10 +1,11 @@
 //! The shipped rules, routes and dashboard, in a real Prometheus and a real Alertmanager.
 
 use crate::site::{Site, until};
-use crate::support::{Guarded, expect, gridsum, town};
+use crate::support::{gridsum, town};
 use axum::routing::post;
 use axum::{Json, Router, extract};
 use gridsum_client::access::Access;
+use gridsum_fixtures::process::{Guarded, expect};
 use gridsum_lab::testbed::Port;
 use parking_lot::Mutex;
 use serde_json::Value;
@@ -191,7 +192,7 @@ impl Monitoring {
 
 fn serve(command: &mut Command, site: &Site, port: &Port) -> Guarded {
     command.arg(format!("--web.listen-address={}", port.address())).current_dir(site.folder.path());
-    Guarded(command.spawn().unwrap())
+    Guarded::start(command)
 }
 
 fn deploy(file: &str) -> PathBuf {

@@ -1,7 +1,8 @@
 //! A node and its anchor, as their operator sees them.
 
 use crate::site::{Site, refusal, until};
-use crate::support::{Guarded, expect, gridsum};
+use crate::support::gridsum;
+use gridsum_fixtures::process::{Guarded, expect};
 use gridsum_lab::anchor::OFF_VARIABLE;
 use gridsum_lab::testbed::Port;
 use std::fs;
@@ -31,7 +32,7 @@ impl Anchor {
         let mut command = gridsum(&format!(
             "anchor --key-file key --data-dir data --listen {listen} --admin-listen {admin}"
         ));
-        Guarded(command.current_dir(&self.folder).stderr(Stdio::null()).spawn().unwrap())
+        Guarded::start(command.current_dir(&self.folder).stderr(Stdio::null()))
     }
 }
 

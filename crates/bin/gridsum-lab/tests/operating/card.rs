@@ -1,7 +1,8 @@
 //! A node that is not where its card says, `gridsum node --check`, and a certificate near its end.
 
 use crate::site::{Node, Site, until};
-use crate::support::{expect, gridsum, town};
+use crate::support::{gridsum, town};
+use gridsum_fixtures::process::expect;
 use gridsum_lab::testbed::Port;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -1,8 +1,9 @@
 //! Files that are torn, rotten or from a newer program, and disks that fill up.
 
 use crate::site::{Burst, Node, Site, refusal, until};
-use crate::support::{Guarded, gridsum};
+use crate::support::{copy_whole, gridsum};
 use gridsum_client::now_ms;
+use gridsum_fixtures::process::Guarded;
 use gridsum_protocol::stub::decode_run;
 use gridsum_public::{Folder, Item};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
@@ -131,7 +132,7 @@ fn a_full_disk_stops_acks_until_it_has_room() {
         "-c",
         r#"mkdir "$0" && mount -t tmpfs -o size=8m small "$0" && mkdir "$0/data" && exec cat"#,
     ]);
-    let holder = Guarded(command.arg(&small).stdin(Stdio::piped()).spawn().unwrap());
+    let holder = Guarded::start(command.arg(&small).stdin(Stdio::piped()));
     let inside = PathBuf::from(format!("/proc/{}/root{}/data", holder.0.id(), small.display()));
     until("the small disk is there", || inside.exists().then_some(()));
     fs::remove_dir_all(&data).unwrap();
@@ -372,7 +373,7 @@ fn the_check_fails_beside_a_copy_of_another_data_folder_but_not_beside_the_folde
         let said = gridsum("node --check --config").arg(site.nodes[1].folder.config()).output().unwrap();
         String::from_utf8_lossy(&said.stdout).contains("FAILED  no other worker's data")
     };
-    assert!(Command::new("cp").arg("-a").args([&other, &beside]).status().unwrap().success());
+    copy_whole(&other, &beside);
     assert!(complains());
     fs::remove_dir_all(&beside).unwrap();
     fs::rename(&other, &beside).unwrap();

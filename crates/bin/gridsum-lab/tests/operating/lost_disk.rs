@@ -2,13 +2,13 @@
 
 use crate::anchor::site_with_lasting_anchor;
 use crate::site::{Burst, Site, refusal, until};
-use crate::support::{expect, gridsum};
+use crate::support::{copy_whole, gridsum};
 use gridsum_client::now_ms;
+use gridsum_fixtures::process::expect;
 use gridsum_node::Participation;
 use gridsum_protocol::Interval;
 use gridsum_protocol::status::Status;
 use std::fs;
-use std::process::Command;
 
 /// Node 1 never hears of the first decision, node 2 is cut off after it, and node 3 lies by forgetting it. With node 0
 /// those would be a quorum for a second list.
@@ -51,7 +51,7 @@ fn a_node_on_an_old_disk_sits_out_until_its_operator_accepts_the_risk() {
     // Two nodes cannot seal, so this copy is from before any vote.
     until("node 0 has a log", || data.join(format!("store/ledger-{interval}")).exists().then_some(()));
     site.nodes[0].kill();
-    assert!(Command::new("cp").arg("-a").args([&data, &copy]).status().unwrap().success());
+    copy_whole(&data, &copy);
     [0, 2].into_iter().for_each(|node| site.nodes[node].start());
     let burst = Burst::of(interval, &site.outcomes(pending));
     site.assert_served(0, &burst);

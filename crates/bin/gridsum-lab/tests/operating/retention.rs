@@ -1,8 +1,9 @@
 //! What is pruned, and what outlasts it.
 
 use crate::site::{Site, until};
-use crate::support::{expect, gridsum};
+use crate::support::gridsum;
 use gridsum_client::access::Access;
+use gridsum_fixtures::process::expect;
 
 #[test]
 fn totals_and_an_exported_bundle_outlast_the_reports_and_the_list() {

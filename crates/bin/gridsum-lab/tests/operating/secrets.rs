@@ -2,12 +2,13 @@
 
 use crate::needles::Needles;
 use crate::site::{METERS, Site, refusal, until};
-use crate::support::{Guarded, expect, gridsum, town};
+use crate::support::{gridsum, town};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use gridsum_client::access::Access;
 use gridsum_client::now_ms;
 use gridsum_crypto::dealing::Part;
 use gridsum_crypto::pad::{ExchangeSecret, operator_pads};
+use gridsum_fixtures::process::{Guarded, expect};
 use gridsum_fixtures::{Flaw, Reading, flawed, opening, share};
 use gridsum_lab::keys::Keys;
 use gridsum_lab::testbed::Port;
@@ -184,11 +185,8 @@ impl Search {
                 .stderr(log);
             command
         };
-        let _gateway = Guarded(
-            talkative(format!("gateway --tokens tokens --listen {}", port.address()), "gateway.log")
-                .spawn()
-                .unwrap(),
-        );
+        let listen = format!("gateway --tokens tokens --listen {}", port.address());
+        let _gateway = Guarded::start(&mut talkative(listen, "gateway.log"));
         until("the gateway listens", || std::net::TcpStream::connect(port.address()).ok());
 
         let (start, mut rows) = (now_ms() as i64 / 1000 - 3, String::from("time,import_wh,export_wh\n"));
@@ -205,7 +203,7 @@ impl Search {
             identity.establish(&folder.join(format!("home{meter}"))).unwrap();
             let mut command =
                 talkative(format!("meter run --csv --dir home{meter} {route}"), &format!("{meter}.log"));
-            Guarded(command.stdin(File::open(folder.join("rows.csv")).unwrap()).spawn().unwrap())
+            Guarded::start(command.stdin(File::open(folder.join("rows.csv")).unwrap()))
         };
         let routes = [format!("--gateway http://{} --no-direct", port.address()), String::new()];
         for mut home in HOMES.into_iter().zip(routes).map(run).collect::<Vec<_>>() {

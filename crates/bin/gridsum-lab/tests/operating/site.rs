@@ -1,12 +1,13 @@
 //! A committee of four whose processes, files and settings a test handles one by one.
 
-use crate::support::{Guarded, Turn, expect, gridsum, town};
+use crate::support::{Turn, gridsum, town};
 use gridsum_ceremony::Endpoints;
 use gridsum_client::access::{Access, authorities_in};
 use gridsum_client::now_ms;
 use gridsum_client::reader::{Reader, Which};
 use gridsum_client::uploader::PendingDelivery;
 use gridsum_client::{Delivery, SendOptions, Uploader, UploaderConfig};
+use gridsum_fixtures::process::{Guarded, expect, poll};
 use gridsum_lab::cache::Cache;
 use gridsum_lab::folder::{Addresses, NodeFolder};
 use gridsum_lab::keys::Keys;
@@ -22,11 +23,11 @@ use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Hash, Interval, Operator, Threshold};
 use parking_lot::Mutex;
 use rustix::process::Pid;
-use std::io::{BufRead, BufReader, Write};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -330,12 +331,9 @@ impl Node {
     }
 
     pub fn start_as(&mut self, mut command: Command) {
-        let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
-        let (lines, log) = (BufReader::new(child.stderr.take().unwrap()).lines(), self.log.clone());
-        std::thread::spawn(move || {
-            lines.map_while(Result::ok).for_each(|line| *log.lock() += &(line + "\n"))
-        });
-        self.child = Some(Guarded(child));
+        let ((child, lines), log) = (Guarded::logging(&mut command), self.log.clone());
+        std::thread::spawn(move || lines.for_each(|line| *log.lock() += &(line + "\n")));
+        self.child = Some(child);
     }
 
     pub fn pid(&self) -> Pid {
@@ -378,13 +376,7 @@ pub fn refusal(command: &mut Command) -> String {
 
 /// Asks until there is an answer.
 #[track_caller]
-pub fn until<T>(what: &str, mut ask: impl FnMut() -> Option<T>) -> T {
-    let start = Instant::now();
-    loop {
-        if let Some(answer) = ask() {
-            return answer;
-        }
-        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(100));
-    }
+pub fn until<T>(what: &str, ask: impl FnMut() -> Option<T>) -> T {
+    let Some(answer) = poll(PATIENCE, 100, ask) else { panic!("gave up waiting until {what}") };
+    answer
 }

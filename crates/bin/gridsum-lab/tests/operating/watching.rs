@@ -1,7 +1,8 @@
 //! What an operator sees: `gridsum status`, the log, and the metrics.
 
 use crate::site::{Node, Site, until};
-use crate::support::{expect, status_text, town};
+use crate::support::{status_text, town};
+use gridsum_fixtures::process::expect;
 use rustix::net::sockopt::Timeout;
 use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{Signal, kill_process};

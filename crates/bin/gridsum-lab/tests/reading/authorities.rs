@@ -1,20 +1,19 @@
 //! Whose certificates a client accepts at an operator's address, with the file of authorities that the guide has it make.
 
 use crate::stand_ins::{StandIns, hand_over, hand_over_in};
-use crate::support::Guarded;
 use axum::Router;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::get;
 use gridsum_client::access::{Access, authorities_in};
 use gridsum_client::reader::{Failure, Reader};
+use gridsum_fixtures::played::rehearse;
+use gridsum_fixtures::process::Guarded;
 use gridsum_http::{Authority, Server};
 use gridsum_protocol::committee::authority_hash;
 use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::rehearsal::Rehearsal;
-use gridsum_protocol::{Hash, Operator, Threshold};
-use std::io::{BufRead, BufReader};
+use gridsum_protocol::{Hash, Operator};
 use std::path::Path;
-use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -60,9 +59,7 @@ impl Client<'_> {
         };
         let server = server(issuer, folder.path());
         let url = server.url().unwrap();
-        let urls = |_, _| (String::new(), url.clone());
-        let mut committee =
-            Rehearsal::new(Threshold::new(7).unwrap(), 1, Hash::default(), urls, &mut rand::rng());
+        let mut committee = rehearse(7, |_| url.clone());
         committee.terms.members[0].authority = self.card.map(hash);
         committee.terms.members[6].authority = self.file.last().copied().map(hash);
         write("committee.toml", &committee.sign().unwrap().to_toml());
@@ -144,19 +141,25 @@ async fn an_authority_that_was_replaced_is_not_trusted_about_earlier_epochs() {
     }
 }
 
+/// A committee whose operator 1 answers 403 if it is shown a token, and otherwise 401.
+async fn with_an_echo() -> (StandIns, Rehearsal) {
+    let stand_ins = StandIns::new().await;
+    let (mut first, listener) =
+        (stand_ins.committee("first", None), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    first.terms.members[0].workers[0].url = format!("http://{}", listener.local_addr().unwrap());
+    let echo = async |headers: HeaderMap| match headers.contains_key("authorization") {
+        true => StatusCode::FORBIDDEN,
+        false => StatusCode::UNAUTHORIZED,
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback(echo)).into_future());
+    (stand_ins, first)
+}
+
 /// Whoever has a host's name can get a public certificate for it. Here operator 1 has moved, or has left its URL to another.
 #[tokio::test]
 async fn a_url_that_an_operator_has_given_up_is_not_shown_its_token() {
     for (has_moved, has_left) in [(false, false), (true, false), (false, true)] {
-        let stand_ins = StandIns::new().await;
-        let (mut first, listener) =
-            (stand_ins.committee("first", None), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
-        first.terms.members[0].workers[0].url = format!("http://{}", listener.local_addr().unwrap());
-        let echo = async |headers: HeaderMap| match headers.contains_key("authorization") {
-            true => StatusCode::FORBIDDEN,
-            false => StatusCode::UNAUTHORIZED,
-        };
-        tokio::spawn(axum::serve(listener, Router::new().fallback(echo)).into_future());
+        let (stand_ins, first) = with_an_echo().await;
         let mut next = stand_ins.committee("next", Some(&first));
         if !has_left {
             next.operators[0] = first.operators[0].clone();
@@ -186,9 +189,7 @@ async fn a_gateway_asks_for_handovers_under_an_authority_that_was_added_after_it
     let ([old, new], folder) = (["127.0.0.1", "127.0.0.1"].map(authority), tempfile::tempdir().unwrap());
     let write = |name: &str, text: &str| std::fs::write(folder.path().join(name), text).unwrap();
     let (server, asked) = (server(&new, folder.path()), Arc::<AtomicBool>::default());
-    let urls = |_, _| (String::new(), server.url().unwrap());
-    let mut committee =
-        Rehearsal::new(Threshold::new(4).unwrap(), 1, Hash::default(), urls, &mut rand::rng());
+    let mut committee = rehearse(4, |_| server.url().unwrap());
     committee.terms.members.iter_mut().for_each(|member| member.authority = Some(hash(&new)));
     let schedule = &mut committee.terms.schedule;
     (schedule.interval_ms, schedule.window_ms) = (1000, 500);
@@ -201,9 +202,7 @@ async fn a_gateway_asks_for_handovers_under_an_authority_that_was_added_after_it
 
     let options = "--listen 127.0.0.1:0 --admin-listen 127.0.0.1:0 --ca authorities.pem --tokens tokens.toml";
     let mut command = crate::command(folder.path(), &format!("gateway {options}"));
-    let mut gateway = Guarded(command.stdout(Stdio::piped()).spawn().unwrap());
-    let mut lines = BufReader::new(gateway.0.stdout.take().unwrap()).lines();
-    assert!(lines.next().unwrap().unwrap().starts_with("listening on"));
+    let _gateway = Guarded::listening(&mut command).unwrap();
     write("authorities.pem", &(old.certificate + &new.certificate));
     let start = Instant::now();
     while !asked.load(Relaxed) {
@@ -214,15 +213,7 @@ async fn a_gateway_asks_for_handovers_under_an_authority_that_was_added_after_it
 
 /// Whether a request about interval 0 brings a token to operator 1's first URL. It has moved since, and may have left later.
 async fn first_url_sees_a_token(is_common: bool, has_left: bool) -> bool {
-    let stand_ins = StandIns::new().await;
-    let (mut first, listener) =
-        (stand_ins.committee("first", None), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
-    first.terms.members[0].workers[0].url = format!("http://{}", listener.local_addr().unwrap());
-    let echo = async |headers: HeaderMap| match headers.contains_key("authorization") {
-        true => StatusCode::FORBIDDEN,
-        false => StatusCode::UNAUTHORIZED,
-    };
-    tokio::spawn(axum::serve(listener, Router::new().fallback(echo)).into_future());
+    let (stand_ins, first) = with_an_echo().await;
     let mut next = stand_ins.committee("next", Some(&first));
     next.operators[0] = first.operators[0].clone();
     next.terms.members[0].key = first.terms.members[0].key;

@@ -2,10 +2,11 @@
 
 use crate::pace::history_of;
 use crate::stand_ins::{StandIns, no_history, reader};
-use crate::support::{expect, gridsum};
+use crate::support::gridsum;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use gridsum_billing::file::Standing;
+use gridsum_fixtures::process::expect;
 use gridsum_protocol::billing::{Approval, OfficeSecret, SignedCalendar};
 use gridsum_protocol::wire;
 use std::sync::Arc;

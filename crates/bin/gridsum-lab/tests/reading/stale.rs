@@ -1,24 +1,21 @@
 //! What two liars can make a reader believe while the other operators are jammed. The operators are stand-ins.
 
 use crate::stand_ins::of_no_meters;
-use crate::support::{Guarded, expect};
 use Plays::{Babbles, Denies, Jammed, Serves};
 use axum::Router;
 use axum::extract::Path;
 use axum::http::StatusCode;
 use axum::routing::get;
 use gridsum_client::now_ms;
+use gridsum_fixtures::played::{Signers, rehearse};
+use gridsum_fixtures::process::{Guarded, expect};
 use gridsum_protocol::amendment::{Amendment, Change};
-use gridsum_protocol::certificate::Motion;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::{Adoption, History};
-use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::status::Status;
-use gridsum_protocol::totals::{Publication, SignedSummary, Statement, Summary};
-use gridsum_protocol::{Hash, Interval, Operator, Threshold, wire};
+use gridsum_protocol::{Hash, Interval, Operator, wire};
 use parking_lot::Mutex;
-use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -128,8 +125,8 @@ fn a_follower_is_told_when_the_next_interval_is_overdue() {
     let it = Stage::new();
     it.cast(&[Serves(5); 7]);
     let mut command = it.command("totals --interval 5 --follow");
-    let mut follower = Guarded(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
-    let warning = BufReader::new(follower.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    let (_follower, mut log) = Guarded::logging(command.stdout(Stdio::null()));
+    let warning = log.next().unwrap();
     assert!(warning.contains("interval 5 is stale"), "{warning}");
 }
 
@@ -144,7 +141,7 @@ impl Stage {
     fn new() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        let mut rehearsal = rehearse(|operator| format!("http://{address}/{operator}"));
+        let mut rehearsal = rehearse(7, |operator| format!("http://{address}/{operator}"));
         let schedule = &mut rehearsal.terms.schedule;
         schedule.first_close_ms = now_ms() - 300_000 - schedule.cutoff(NOW);
         let committee = Arc::new(rehearsal.sign().unwrap());
@@ -193,41 +190,25 @@ impl Troupe {
             ("adoptions/0", Some(adoption)) => Ok(wire::encode_versioned(adoption)),
             ("status", _) => Ok(serde_json::to_vec(&status(operator, interval + 1)).unwrap()),
             _ if path.starts_with("intervals/") => {
-                let publication =
-                    Publication { signed: self.sign(interval, None), statements: of_no_meters() };
+                let publication = self.all().publish(interval, of_no_meters());
                 Ok(serde_json::to_vec(&publication).unwrap())
             }
             _ => Err(crate::DENIAL),
         }
     }
 
-    fn sign(&self, interval: Interval, amendment: Option<Hash>) -> SignedSummary {
-        let (committee, roster, root) =
-            (self.committee.fingerprint(), Hash::default(), Statement::root(&of_no_meters()));
-        let summary = Summary { committee, epoch: 0, interval, roster, amendment, statements: 1, root };
-        let endorse = |operator: Operator| {
-            let signature = self.rehearsal.operators[operator.index()].signing.sign(&summary.digest());
-            Endorsement { operator, signature }
-        };
-        SignedSummary { summary, signatures: self.committee.threshold().operators().map(endorse).collect() }
+    fn all(&self) -> Signers<'_> {
+        Signers { of: &self.rehearsal, count: 7, roster: Hash::default() }
     }
 
     fn hand_over(&self) -> Adoption {
-        let mut next = rehearse(|_| "http://127.0.0.1:1".into());
+        let mut next = rehearse(7, |_| "http://127.0.0.1:1".into());
         (next.terms.epoch, next.terms.previous) = (1, self.committee.fingerprint());
         next.terms.schedule = *self.committee.schedule();
         let change = Change::Committee(Box::new(next.sign().unwrap().file().clone()));
         let place = History::new(self.committee.clone()).next_place();
-        let amendment = Arc::new(Amendment::sign(place, change, &self.rehearsal.utility));
-        let motion = Motion { interval: 3, head: place, last: amendment.digest() };
-        let certificate = self.rehearsal.certify(&self.committee, motion);
-        Adoption { proof: self.sign(3, Some(amendment.digest())), certificate, amendments: vec![amendment] }
+        self.all().adopt(3, Amendment::sign(place, change, &self.rehearsal.utility))
     }
-}
-
-fn rehearse(url: impl Fn(Operator) -> String) -> Rehearsal {
-    let addresses = |operator, _| (String::new(), url(operator));
-    Rehearsal::new(Threshold::new(7).unwrap(), 1, Hash::default(), addresses, &mut rand::rng())
 }
 
 fn status(operator: Operator, next: Interval) -> Status {

@@ -7,16 +7,14 @@ use axum::routing::get;
 use gridsum_client::access::Access;
 use gridsum_client::now_ms;
 use gridsum_client::reader::Reader;
+use gridsum_fixtures::played::{Signers, rehearse};
 use gridsum_protocol::amendment::Amendment;
-use gridsum_protocol::certificate::Motion;
 use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::history::{Adoption, History};
-use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::rehearsal::Rehearsal;
-use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
-use gridsum_protocol::{Hash, Interval, Operator, Threshold};
+use gridsum_protocol::totals::{Outcome, Refusal, Statement};
+use gridsum_protocol::{Hash, Interval};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use tokio::net::TcpListener;
 
 /// The interval whose totals came out five minutes ago.
@@ -37,8 +35,7 @@ impl StandIns {
 
     /// A committee of seven, whose addresses have this name in them.
     pub fn committee(&self, name: &str, after: Option<&Rehearsal>) -> Rehearsal {
-        let urls = |operator, _| (String::new(), format!("http://{}/{name}/{operator}", self.address));
-        let mut new = Rehearsal::new(Threshold::new(7).unwrap(), 1, Hash::default(), urls, &mut rand::rng());
+        let mut new = rehearse(7, |operator| format!("http://{}/{name}/{operator}", self.address));
         new.terms.schedule.first_close_ms = self.first_close_ms;
         if let Some(old) = after {
             (new.terms.epoch, new.terms.previous) = (1, old.terms.fingerprint());
@@ -66,10 +63,7 @@ pub fn no_history(committee: &Rehearsal) -> History {
 }
 
 pub fn adopt(by: &Rehearsal, interval: Interval, amendment: Amendment) -> Adoption {
-    let motion = Motion { interval, head: amendment.place(), last: amendment.digest() };
-    let (proof, certificate) =
-        (sign(by, interval, Some(motion.last), &[]), by.certify(&by.sign().unwrap(), motion));
-    Adoption { proof, certificate, amendments: vec![Arc::new(amendment)] }
+    quorum(by).adopt(interval, amendment)
 }
 
 /// The handover as JSON, and the adoption that has it.
@@ -102,23 +96,9 @@ pub fn publish_these(by: &Rehearsal, statements: Vec<Statement>) -> String {
 }
 
 pub fn publish_in(interval: Interval, by: &Rehearsal, statements: Vec<Statement>) -> String {
-    serde_json::to_string(&Publication { signed: sign(by, interval, None, &statements), statements }).unwrap()
+    serde_json::to_string(&quorum(by).publish(interval, statements)).unwrap()
 }
 
-fn sign(by: &Rehearsal, interval: Interval, amendment: Option<Hash>, all: &[Statement]) -> SignedSummary {
-    let (committee, epoch, roster) = (by.terms.fingerprint(), by.terms.epoch, Hash::default());
-    let summary = Summary {
-        committee,
-        epoch,
-        interval,
-        roster,
-        amendment,
-        statements: all.len() as u32,
-        root: Statement::root(all),
-    };
-    let signatures = (1..=5).map(Operator).zip(&by.operators).map(|(operator, secrets)| Endorsement {
-        operator,
-        signature: secrets.signing.sign(&summary.digest()),
-    });
-    SignedSummary { summary, signatures: signatures.collect() }
+fn quorum(of: &Rehearsal) -> Signers<'_> {
+    Signers { of, count: 5, roster: Hash::default() }
 }

@@ -1,10 +1,11 @@
 //! A thief has all seven operators' keys, and everything that was ever published. It cannot even confirm a right guess.
 
-use crate::support::{Running, expect, town};
+use crate::support::{Running, town};
 use crate::{DISTRICTS, command, receipt};
 use gridsum_client::access::Access;
 use gridsum_crypto::dealing::{Header, MeterKeys, Nonce, Part, Prover, Witness};
 use gridsum_crypto::pad::{Pad, operator_pads};
+use gridsum_fixtures::process::expect;
 use gridsum_meter::Dealer;
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::report::{Report, Stub};

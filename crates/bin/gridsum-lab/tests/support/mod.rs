@@ -5,6 +5,7 @@
 
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, WAIT_MAX, Which};
+use gridsum_fixtures::process::{expect, tail};
 use gridsum_lab::cache::Cache;
 use gridsum_lab::fleet::{Fleet, Lossy, Part, Route, RunningFleet};
 use gridsum_lab::keys::Keys;
@@ -15,8 +16,8 @@ use gridsum_protocol::roster::Class;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, OperatorSet, Threshold};
 use parking_lot::{Condvar, Mutex};
-use std::path::PathBuf;
-use std::process::{Child, Command, Output};
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -31,23 +32,15 @@ pub fn gridsum(arguments: &str) -> Command {
     command
 }
 
-/// Runs a command that must exit with `code`, and returns all that it printed.
-#[track_caller]
-pub fn expect(code: i32, command: &mut Command) -> String {
-    let Output { status, stdout, stderr } = command.output().unwrap();
-    let text = String::from_utf8_lossy(&[stdout, stderr].concat()).into_owned();
-    assert_eq!(status.code(), Some(code), "{command:?}\n{text}");
-    text
+/// Until the wall clock shows this many milliseconds.
+pub fn sleep_until(time_ms: u64) {
+    std::thread::sleep(Duration::from_millis(time_ms.saturating_sub(gridsum_client::now_ms())));
 }
 
-/// A process that is killed when this is dropped.
-pub struct Guarded(pub Child);
-
-impl Drop for Guarded {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
+/// Copies a file or a folder, with its owners, modes and times.
+#[track_caller]
+pub fn copy_whole(from: &Path, to: &Path) {
+    expect(0, Command::new("cp").arg("-a").args([from, to]));
 }
 
 /// Permission to run a committee. A small machine runs few at once, so that they do not starve each other.
@@ -163,7 +156,7 @@ impl Running {
         });
         // Nodes that were slow to start are given a late time zero, and take no reports until shortly before it.
         let opening = testbed.committee().schedule().opening(0);
-        std::thread::sleep(Duration::from_millis(opening.saturating_sub(gridsum_client::now_ms())));
+        sleep_until(opening);
         let reader = Reader::new(testbed.committee().clone(), &Access::default()).unwrap();
         Self { running_fleet, testbed, keys, reader, runtime, folder, _turn: turn }
     }
@@ -195,11 +188,9 @@ impl Drop for Running {
     }
 }
 
-pub fn print_logs(folder: &std::path::Path) {
+pub fn print_logs(folder: &Path) {
     for log in std::fs::read_dir(folder).into_iter().flatten().flatten() {
-        let text = std::fs::read_to_string(log.path()).unwrap_or_default();
-        let lines: Vec<_> = text.lines().collect();
-        eprintln!("--- {}\n{}", log.path().display(), lines[lines.len().saturating_sub(20)..].join("\n"));
+        eprintln!("{}", tail(&log.path()));
     }
 }
 

@@ -4,13 +4,12 @@ use crate::town;
 use gridsum_audit::record::{Entry, Outcome, Record};
 use gridsum_ceremony::files::establish_key;
 use gridsum_client::access::Access;
+use gridsum_fixtures::process::Logged;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::amendment::RosterChange;
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::roster::Class;
 use serde_json::{Value, json};
-use std::fs::File;
-use std::process::Command;
 
 #[test]
 fn an_auditor_that_was_away_records_the_gap_and_false_totals_fail_with_a_proof_and_an_alarm() {
@@ -32,14 +31,7 @@ fn an_auditor_that_was_away_records_the_gap_and_false_totals_fail_with_a_proof_a
         offences,
     };
     Record::new(&folder, &town.committee, key.public()).append(&first, &key).unwrap();
-    let audit = |arguments: &str| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum"));
-        command
-            .args(["audit", "--committee", "committee.toml"])
-            .args(arguments.split(' '))
-            .current_dir(town.path(""));
-        command
-    };
+    let audit = |arguments: &str| town.gridsum(&format!("audit {arguments}"));
     let run = |code, arguments| {
         let output = audit(arguments).output().unwrap();
         assert_eq!(output.status.code(), Some(code), "{output:?}");
@@ -49,15 +41,14 @@ fn an_auditor_that_was_away_records_the_gap_and_false_totals_fail_with_a_proof_a
 
     // The second process knows of both only from the record.
     for last_word in ["Interval 4 FAILED", "auditing every interval"] {
-        let log = File::create(town.path("office.log")).unwrap();
-        let mut auditor = audit(follow).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+        let auditor = start(&town, &format!("audit {follow}"));
         town.eventually(last_word, || town.log().contains(last_word));
         let url =
             format!("{}/metrics", town.log().split("admin=\"").nth(1).unwrap().split('"').next().unwrap());
         let request = Access::default().client().unwrap().build().unwrap().get(url);
         let metrics = town.runtime.block_on(async { request.send().await?.text().await });
         let second = audit(follow).output();
-        auditor.kill().and_then(|()| auditor.wait()).unwrap();
+        drop(auditor);
         let alarms =
             metrics.unwrap().lines().filter(|it| it.starts_with("gridsum") && !it.ends_with(" 0")).count();
         assert_eq!(alarms, 3);
@@ -99,13 +90,7 @@ fn evidence_that_is_served_only_after_the_audit_comes_into_the_record_and_slande
         Entry { interval: 20, outcome, audited_ms, summary, reports: 60, findings, offences };
     record.append(&before_the_restart, &key).unwrap();
 
-    let mut auditor = Command::new(env!("CARGO_BIN_EXE_gridsum"));
-    auditor.args(
-        "audit --committee committee.toml --follow --record record --admin-listen 127.0.0.1:0".split(' '),
-    );
-    let log = File::create(town.path("office.log")).unwrap();
-    let auditor = auditor.current_dir(town.path("")).stdout(log.try_clone().unwrap()).stderr(log);
-    let _auditor = Killed(auditor.spawn().unwrap());
+    let _auditor = start(&town, "audit --follow --record record --admin-listen 127.0.0.1:0");
     town.eventually("the audit", || town.log().contains("Interval 21"));
 
     let recipient = Recipient::new(town.committee.terms()).unwrap();
@@ -137,11 +122,8 @@ fn town_with_holes_from(first_close_ms: u64) -> town::Town {
     town
 }
 
-fn start(town: &town::Town, arguments: &str) -> Killed {
-    let (mut command, log) =
-        (Command::new(env!("CARGO_BIN_EXE_gridsum")), File::create(town.path("office.log")).unwrap());
-    command.args(arguments.split(' ')).args(["--committee", "committee.toml"]).current_dir(town.path(""));
-    Killed(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
+fn start(town: &town::Town, arguments: &str) -> Logged {
+    Logged::start_afresh(&mut town.gridsum(arguments), town.path("office.log")).unwrap()
 }
 
 #[test]
@@ -199,12 +181,4 @@ fn nor_do_they_hold_up_the_command_that_follows_the_totals() {
     let log = town.log();
     let printed = log.lines().filter_map(|line| line.strip_prefix("Interval ")?.split(',').next());
     assert_eq!(Vec::from_iter(printed), ["1", "3", "5", "6", "2", "7"]);
-}
-
-struct Killed(std::process::Child);
-
-impl Drop for Killed {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
 }

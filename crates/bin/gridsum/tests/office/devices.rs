@@ -1,8 +1,9 @@
 //! The meter's real core, which reads a home's registers through whatever goes wrong.
 
 use crate::town::{Office, Town, enrolment, seed};
+use gridsum_fixtures::Memory;
 use gridsum_meter::billing::BillingSession;
-use gridsum_meter::{Config, Meter, MeterSecret, Record, Sample, Storage, StorageError};
+use gridsum_meter::{Config, Meter, MeterSecret, Record, Sample, Storage};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Interval, MeterId};
 use rayon::prelude::*;
@@ -35,20 +36,6 @@ pub enum Fault {
     Rot(Record),
 }
 
-#[derive(Clone, Default)]
-pub struct Flash(BTreeMap<Record, Vec<u8>>);
-
-impl Storage for Flash {
-    fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.0.get(&record).cloned())
-    }
-
-    fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError> {
-        self.0.insert(record, bytes.into());
-        Ok(())
-    }
-}
-
 pub struct Device {
     /// The number from which its keys are made.
     pub keys: MeterId,
@@ -60,7 +47,7 @@ pub struct Device {
     pub faults: Vec<(Range<u64>, Fault)>,
     /// The readings that it sent between their interval's true close and its cutoff.
     pub sent: BTreeMap<Interval, i64>,
-    pub meter: Meter<Flash>,
+    pub meter: Meter<Memory>,
     config: Config,
     committee: Arc<Committee>,
     now: u64,
@@ -76,7 +63,7 @@ impl Device {
     pub fn new(committee: &Arc<Committee>, id: MeterId, keys: MeterId, fitted: Range<Interval>) -> Self {
         let config = Config::new(id, enrolment(keys).class, MeterSecret::from_bytes(seed(keys)));
         let (mut flash, config) =
-            (Flash::default(), Config { bills: true, vouches_for_clock: true, boot: Some(0), ..config });
+            (Memory::default(), Config { bills: true, vouches_for_clock: true, boot: Some(0), ..config });
         Meter::format(&mut flash, &config, None).unwrap();
         let meter = Meter::open(flash, config.clone(), committee.clone()).unwrap();
         Self {

@@ -4,17 +4,17 @@ use crate::displays::HEADER;
 use crate::homes::{WEEK, statement};
 use crate::town;
 use crate::town::{NIGHT_AND_DAY, Town};
+use gridsum_fixtures::process::Guarded;
 use gridsum_protocol::billing::{OpenFalls, Statement};
 use serde_json::Value;
-use std::io::{BufRead, BufReader, Read, Write};
-use std::process::{Child, Stdio};
+use std::io::{BufRead, Read, Write};
 
 on_both!(a_view_that_is_left_running_shows_the_restored_database);
 
 const TARIFF: &str = "currency = 'EUR'\nimport = { '*' = 0.3 }\nexport = { '*' = 0.05 }";
 
 struct View {
-    child: Child,
+    _process: Guarded,
     address: String,
     token: String,
 }
@@ -23,11 +23,9 @@ impl View {
     fn start(town: &Town) -> Self {
         town.write("tariff.toml", TARIFF);
         let mut command = town.command("view --tariff tariff.toml --listen 127.0.0.1:0");
-        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
-        let line = BufReader::new(child.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
-        let (address, token) =
-            line.strip_prefix("listening on http://").unwrap().split_once("/#token=").unwrap();
-        Self { child, address: address.into(), token: token.into() }
+        let (_process, url) = Guarded::listening(&mut command).unwrap();
+        let (address, token) = url.strip_prefix("http://").unwrap().split_once("/#token=").unwrap();
+        Self { _process, address: address.into(), token: token.into() }
     }
 
     fn get(&self, path: &str) -> Value {
@@ -36,12 +34,6 @@ impl View {
             .unwrap();
         stream.read_to_string(&mut answer).unwrap();
         serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap()
-    }
-}
-
-impl Drop for View {
-    fn drop(&mut self) {
-        let _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }
 

@@ -147,7 +147,7 @@ fn what_a_list_costs_the_office() {
     let town = Town::new(&std::env::temp_dir(), std::env::var("GRIDSUM_DATABASE").ok(), &meters);
     let (office, mut until) = (town.open_office(), 0);
     let core_seconds = || {
-        let stat = std::fs::read_to_string(format!("/proc/{}/stat", office.child.id())).unwrap();
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", office.child.0.id())).unwrap();
         stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<f64>().unwrap() / 100.0).sum::<f64>()
     };
     // One in a hundred is dead, and so many in a thousand miss each interval.

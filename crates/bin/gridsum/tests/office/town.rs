@@ -9,28 +9,28 @@ use gridsum_billing::file::Standing;
 use gridsum_client::access::Access;
 use gridsum_client::uplink::{OfficeLink, Transport};
 use gridsum_crypto::{pad::ExchangeSecret, schnorr};
+use gridsum_fixtures::played::Signers;
+use gridsum_fixtures::process::{Guarded, expect_apart, poll};
 use gridsum_protocol::amendment::{Amendment, Change, RosterChange};
 use gridsum_protocol::billing::{
     Approval, Calendar, Enquiry, OfficeSecret, Request, Response, SignedCalendar, Statement,
 };
-use gridsum_protocol::certificate::Motion;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::cover::Count;
 use gridsum_protocol::evidence::Accusation;
 use gridsum_protocol::history::{Adoption, History};
-use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
-use gridsum_protocol::totals::{self, Outcome, Publication, SignedSummary, Summary};
+use gridsum_protocol::totals::{self, Outcome, Publication};
 use gridsum_protocol::{Hash, Interval, MeterId, Threshold, wire};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::{Arc, RwLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::runtime::Runtime;
 
 /// Interval 0 starts on Monday, 20 October 2025 in Brussels. The clocks go back on the Sunday.
@@ -169,7 +169,7 @@ impl Town {
             self.served.write().unwrap().lists.as_mut().map(|lists| lists.insert(interval, list.into()));
             let wh = fated().filter(|(_, fate)| fate.is_in_system_total()).map(|(it, _)| it.1).sum();
             statements.push(total(None, ruling.system_count, wh, ruling.system.err()));
-            self.sign(interval, None, statements)
+            self.quorum().publish(interval, statements)
         };
         let from = self.served.read().unwrap().publications.len() as Interval;
         let publications: Vec<_> = (from..until).into_par_iter().map(publication).collect();
@@ -192,10 +192,7 @@ impl Town {
         let change = Change::Roster(change);
         let amendment = Amendment::sign(history.next_place(), change, &self.rehearsal.utility);
         let interval = from - self.committee.terms().notice_intervals;
-        let proof = self.sign(interval, Some(amendment.digest()), Vec::new()).signed;
-        let motion = Motion { interval, head: amendment.place(), last: amendment.digest() };
-        let certificate = self.rehearsal.certify(&self.committee, motion);
-        let adoption = Arc::new(Adoption { proof, certificate, amendments: vec![amendment.into()] });
+        let adoption = Arc::new(self.quorum().adopt(interval, amendment));
         history.extend(adoption.clone()).unwrap();
         served.adoptions.push(adoption);
         served.history = Some(history);
@@ -210,25 +207,8 @@ impl Town {
         self.amend(from, &[], &Vec::from_iter(meters.iter().map(|&meter| (meter, meter))));
     }
 
-    fn sign(
-        &self,
-        interval: Interval,
-        amendment: Option<Hash>,
-        statements: Vec<totals::Statement>,
-    ) -> Publication {
-        let summary = Summary {
-            committee: self.committee.fingerprint(),
-            epoch: 0,
-            interval,
-            roster: self.roster.digest(),
-            amendment,
-            statements: statements.len() as u32,
-            root: totals::Statement::root(&statements),
-        };
-        let signers = self.committee.threshold().operators().zip(&self.rehearsal.operators).take(3);
-        let signatures = signers
-            .map(|(operator, it)| Endorsement { operator, signature: it.signing.sign(&summary.digest()) });
-        Publication { signed: SignedSummary { summary, signatures: signatures.collect() }, statements }
+    fn quorum(&self) -> Signers<'_> {
+        Signers { of: &self.rehearsal, count: 3, roster: self.roster.digest() }
     }
 
     /// A statement as its meter would send it.
@@ -253,9 +233,8 @@ impl Town {
         let mut command =
             self.command(&format!("run --office-key office.key --listen 127.0.0.1:0 {begin} {arguments}"));
         let log = std::fs::File::options().create(true).append(true).open(self.path("office.log")).unwrap();
-        let mut child = command.stdout(Stdio::piped()).stderr(log).spawn().unwrap();
-        let line = BufReader::new(child.stdout.as_mut().unwrap()).lines().next();
-        let url = line.unwrap_or_else(|| panic!("{}", self.log())).unwrap().replace("listening on ", "");
+        let (child, url) =
+            Guarded::listening(command.stderr(log)).unwrap_or_else(|| panic!("{}", self.log()));
         Office { child, link: OfficeLink::new(&url, Transport::Http, &Access::default()).unwrap() }
     }
 
@@ -308,10 +287,7 @@ impl Town {
     /// Runs `gridsum office`, which must exit with `code`. Returns its output, and then its errors.
     #[track_caller]
     pub fn run(&self, code: i32, arguments: &str) -> (String, String) {
-        let output = self.command(arguments).output().unwrap();
-        let [out, errors] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-        assert_eq!(output.status.code(), Some(code), "{arguments}\n{out}{errors}");
-        (out, errors)
+        expect_apart(code, &mut self.command(arguments)).into()
     }
 
     #[track_caller]
@@ -321,10 +297,17 @@ impl Town {
     }
 
     pub fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum"));
-        command.arg("office").args(arguments.split_whitespace()).current_dir(self.folder.path());
-        command.env("GRIDSUM_COMMITTEE", "committee.toml").env("GRIDSUM_DATABASE", &self.database);
+        let mut command = self.gridsum(&format!("office {arguments}"));
+        command.env("GRIDSUM_DATABASE", &self.database);
         command.env("GRIDSUM_ACCEPT_ONE_DISK", "true").env("GRIDSUM_ACCEPT_MEAN_PRICES", "true");
+        command
+    }
+
+    /// Any command of the program, in the town's folder and for its committee.
+    pub fn gridsum(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum"));
+        command.args(arguments.split_whitespace()).current_dir(self.folder.path());
+        command.env("GRIDSUM_COMMITTEE", "committee.toml");
         command
     }
 
@@ -339,11 +322,8 @@ impl Town {
 
     #[track_caller]
     pub fn eventually(&self, what: &str, mut holds: impl FnMut() -> bool) {
-        let start = Instant::now();
-        while !holds() {
-            assert!(start.elapsed() < PATIENCE, "gave up waiting for {what}\n{}", self.log());
-            std::thread::sleep(Duration::from_millis(20));
-        }
+        let held = poll(PATIENCE, 20, || holds().then_some(()));
+        assert!(held.is_some(), "gave up waiting for {what}\n{}", self.log());
     }
 
     pub fn log(&self) -> String {
@@ -362,14 +342,8 @@ impl Town {
 
 /// A running office. It is killed when this is dropped.
 pub struct Office {
-    pub child: Child,
+    pub child: Guarded,
     pub link: OfficeLink,
-}
-
-impl Drop for Office {
-    fn drop(&mut self) {
-        let _ = self.child.kill().and_then(|()| self.child.wait());
-    }
 }
 
 pub fn exchange_secret(meter: MeterId) -> ExchangeSecret {
@@ -386,9 +360,7 @@ pub fn seed(meter: MeterId) -> [u8; 32] {
     wire::digest("a played meter", &meter).0
 }
 
-/// How a node says that it has no such thing.
-const DENIAL: (axum::http::StatusCode, &str) =
-    (axum::http::StatusCode::NOT_FOUND, r#"{"title":"Not Found","status":404,"detail":"404 Not Found"}"#);
+const DENIAL: (StatusCode, &str) = (StatusCode::NOT_FOUND, gridsum_fixtures::played::DENIAL);
 
 fn operators(served: Arc<RwLock<Served>>) -> Router {
     type Shared = State<Arc<RwLock<Served>>>;

@@ -9,15 +9,15 @@ use gridsum_audit::bundle::{self, BundleError};
 use gridsum_audit::{Claims, Conclusion, online};
 use gridsum_client::access::Access;
 use gridsum_client::reader::Reader;
+use gridsum_fixtures::played::Signers;
 use gridsum_meter::{Dealer, Recipient};
 use gridsum_protocol::amendment::Amendment;
-use gridsum_protocol::certificate::Motion;
 use gridsum_protocol::evidence::{Culprit, Evidence};
-use gridsum_protocol::history::{Adoption, History};
+use gridsum_protocol::history::History;
 use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::totals::{SignedSummary, Summary};
-use gridsum_protocol::{Hash, Operator, Threshold, wire};
+use gridsum_protocol::{Operator, Threshold, wire};
 use std::io::Cursor;
 use std::sync::Arc;
 use tokio::net::TcpListener;
@@ -80,19 +80,8 @@ fn rotate(world: &mut World, url: impl Fn(Operator) -> String + Copy) -> (Rehear
     world.sign();
 
     let mut history = History::new(first.clone());
-    let head = history.next_place();
-    let amendment = Arc::new(Amendment::handing_over(head, world.committee.file().clone()));
-    let (committee, last, root) = (first.fingerprint(), amendment.digest(), Hash::default());
-    let summary =
-        Summary { committee, epoch: 0, interval: 0, roster, amendment: Some(last), statements: 0, root };
-    let endorse = |operator: Operator| {
-        let signature = old.operators[operator.index()].signing.sign(&summary.digest());
-        Endorsement { operator, signature }
-    };
-    let proof = SignedSummary { summary, signatures: (1..=5).map(Operator).map(endorse).collect() };
-    let certificate = old.certify(&first, Motion { interval: 0, head, last });
-    let adoption = Arc::new(Adoption { proof, certificate, amendments: vec![amendment] });
-    history.extend(adoption).unwrap();
+    let amendment = Amendment::handing_over(history.next_place(), world.committee.file().clone());
+    history.extend(Signers { of: &old, count: 5, roster }.adopt(0, amendment).into()).unwrap();
     (old, history)
 }
 

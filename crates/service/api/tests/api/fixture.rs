@@ -6,13 +6,13 @@ use axum::http::Request;
 use axum::response::Response;
 use futures::stream::{self, BoxStream};
 use gridsum_api::{Archive, Missing, Pieces};
+use gridsum_fixtures::played::Signers;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::list::{Listed, Part, page_leaves};
 use gridsum_protocol::rehearsal::Rehearsal;
-use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
+use gridsum_protocol::totals::{Outcome, Publication, Refusal, Statement};
 use gridsum_protocol::{Hash, Interval, MeterId, Slice, Threshold, wire};
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -131,22 +131,8 @@ impl Fixture {
             statements.last_mut().unwrap().list =
                 vec![Part::default(), Part::of_districts(self.lists.iter())];
         }
-        let summary = Summary {
-            committee: self.committee.fingerprint(),
-            epoch: 0,
-            interval,
-            roster: Hash::default(),
-            amendment: None,
-            statements: statements.len() as u32,
-            root: Statement::root(&statements),
-        };
-        let signers = self.committee.threshold().operators().zip(&self.rehearsal.operators);
-        let signatures = signers.map(|(operator, secrets)| Endorsement {
-            operator,
-            signature: secrets.signing.sign(&summary.digest()),
-        });
         let publication =
-            Publication { signed: SignedSummary { summary, signatures: signatures.collect() }, statements };
+            Signers { of: &self.rehearsal, count: 4, roster: Hash::default() }.publish(interval, statements);
         self.publications.lock().unwrap().insert(interval, Arc::new(publication));
         self.latest.send_modify(|latest| *latest = Some(interval).max(*latest));
     }

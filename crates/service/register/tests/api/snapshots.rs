@@ -1,13 +1,11 @@
 //! Which meters one reading of a register disowns under each of the rosters that a history makes.
 
 use crate::operator::{OWN_KEYS, Operator, Row, pieces, register, removals, rows};
+use gridsum_fixtures::played::Signers;
 use gridsum_protocol::amendment::{Amendment, Overlap};
-use gridsum_protocol::certificate::Motion;
-use gridsum_protocol::history::{Adoption, History};
-use gridsum_protocol::keys::Endorsement;
+use gridsum_protocol::history::History;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Roster;
-use gridsum_protocol::totals::{SignedSummary, Summary};
 use gridsum_protocol::{Hash, Interval, Threshold};
 use gridsum_register::{Register, RowChange, Snapshot, TermCheck};
 use std::sync::Arc;
@@ -30,24 +28,8 @@ impl Town {
         let (committee, head) = (self.history.committee_chain().newest().clone(), self.history.next_place());
         let piece = RowChange::pack(pieces(rows).iter().flat_map(RowChange::all_of)).remove(0);
         let rows = Amendment::sign_rows(head, piece, overlap, &self.all.utility);
-        let certificate = self.all.certify(&committee, Motion { interval, head, last: rows.digest() });
-        let (roster, root, amendment) = (Hash::default(), Hash::default(), Some(rows.digest()));
-        let summary = Summary {
-            committee: committee.fingerprint(),
-            epoch: 0,
-            interval,
-            roster,
-            amendment,
-            statements: 2,
-            root,
-        };
-        let signers = committee.threshold().operators().zip(&self.all.operators);
-        let signatures = signers
-            .map(|(operator, it)| Endorsement { operator, signature: it.signing.sign(&summary.digest()) });
-        let proof = SignedSummary { signatures: signatures.collect(), summary };
-        self.history
-            .extend(Arc::new(Adoption { proof, certificate, amendments: vec![rows.into()] }))
-            .unwrap();
+        let signers = Signers { of: &self.all, count: 4, roster: Hash::default() };
+        self.history.extend(signers.adopt(interval, rows).into()).unwrap();
         interval + committee.terms().notice_intervals
     }
 

@@ -1,22 +1,21 @@
 //! One operator's anchor in a testbed. It starts with the operator's first worker, and outlives all of its faults.
 
-use super::process::tail;
 use super::snapshot;
 use crate::anchor::Site;
 use crate::gauge::{Gauge, Sockets};
 use crate::record::Usage;
-use anyhow::{Context, Result, bail};
+use anyhow::Result;
 use gridsum_anchor::Key;
-use std::fs::{self, File};
+use gridsum_fixtures::process::Logged;
+use std::fs::{self};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Stdio};
 
 /// Dropping it kills the process.
 pub(super) struct Anchor {
     site: Site,
     log: PathBuf,
-    life: Option<(Child, Gauge)>,
+    life: Option<(Logged, Gauge)>,
 }
 
 impl Anchor {
@@ -35,10 +34,8 @@ impl Anchor {
     /// Starts it, unless it has been. It dies with the calling thread.
     pub fn start(&mut self, program: &Path) -> Result<()> {
         if self.life.is_none() {
-            let (mut command, log) = (self.site.command(program), File::create(&self.log)?);
-            let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
-            let child = child.with_context(|| format!("cannot start {}", program.display()))?;
-            let gauge = Gauge::new(child.id());
+            let child = Logged::start_afresh(&mut self.site.command(program), self.log.clone())?;
+            let gauge = Gauge::new(child.child.0.id());
             self.life = Some((child, gauge));
         }
         Ok(())
@@ -46,10 +43,7 @@ impl Anchor {
 
     /// Fails, with the end of its log, if it has exited.
     pub fn check(&mut self) -> Result<()> {
-        match self.life.as_mut().map(|(child, _)| child.try_wait()).transpose()?.flatten() {
-            Some(status) => bail!("an anchor exited by itself ({status}). {}", tail(&self.log)),
-            None => Ok(()),
-        }
+        self.life.iter_mut().try_for_each(|(child, _)| child.check("an anchor"))
     }
 
     /// What it has used since the last reading, and its peak of memory.
@@ -59,11 +53,5 @@ impl Anchor {
 
     pub fn disk_bytes(&self) -> u64 {
         snapshot::size(&self.site.data())
-    }
-}
-
-impl Drop for Anchor {
-    fn drop(&mut self) {
-        let _ = self.life.take().map(|(mut child, _)| child.kill().and_then(|()| child.wait()));
     }
 }

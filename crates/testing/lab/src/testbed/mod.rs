@@ -16,7 +16,6 @@ pub use ports::Port;
 pub use supervisor::Accounts;
 pub use tether::tether;
 
-pub(crate) use process::tail;
 pub(crate) use proxy::Link;
 pub(crate) use tether::tethered;
 
@@ -31,6 +30,7 @@ use anchor::Anchor;
 use anyhow::{Context, Result, anyhow, bail};
 use gridsum_client::access::Access;
 use gridsum_client::now_ms;
+use gridsum_fixtures::process::tail;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, OperatorSet, Slice, UnixMs};
 use process::Process;

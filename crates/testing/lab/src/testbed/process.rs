@@ -8,16 +8,15 @@ use crate::folder::NodeFolder;
 use crate::gauge::{Gauge, Sockets};
 use crate::record::Usage;
 use anyhow::{Context, Result, anyhow};
+use gridsum_fixtures::process::{Guarded, Logged, tail};
 use gridsum_protocol::{Operator, Slice};
 use rustix::process::{Pid, Signal, setpriority_process};
-use std::fs::{self, File};
+use std::fs::{self};
 use std::os::unix::process::ExitStatusExt;
-use std::path::{Path, PathBuf};
-use std::process::{Child, ExitStatus, Stdio};
+use std::path::PathBuf;
+use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-
-const LOG_LINES_SHOWN: usize = 30;
 
 pub(super) struct Process {
     pub operator: Operator,
@@ -39,7 +38,7 @@ pub(super) struct Process {
 
 /// One run of the program, and its counters at the last sample.
 struct Life {
-    child: Child,
+    child: Guarded,
     gauge: Gauge,
     mirror: Option<Gauge>,
 }
@@ -75,14 +74,13 @@ impl Process {
         if !self.switch.is_on() {
             return Ok(());
         }
-        let log = File::options().create(true).append(true).open(&self.log)?;
+
         let mut command = tethered(&self.program);
         command.arg(if self.hooked { "lab-node" } else { "node" }).arg("--config").arg(self.folder.config());
         command.env("RUNTIME_DIRECTORY", self.folder.memory());
-        let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
-        let child = child.with_context(|| format!("cannot start {}", self.program.display()))?;
-        let life = self.life.insert(Life { gauge: Gauge::new(child.id()), child, mirror: None });
-        self.switch.attach(&life.child)
+        let child = Logged::start(&mut command, self.log.clone())?.child;
+        let life = self.life.insert(Life { gauge: Gauge::new(child.0.id()), child, mirror: None });
+        self.switch.attach(&life.child.0)
     }
 
     /// Makes sure that it is dead, and waits until it has let go of its ports and files. Fails if it had died
@@ -91,11 +89,11 @@ impl Process {
         self.switch.detach();
         let Some(life) = &mut self.life else { return Ok(()) };
         // This fails only if it is gone already.
-        let _ = life.child.kill();
-        hasten(life.child.id());
+        let _ = life.child.0.kill();
+        hasten(life.child.0.id());
         // Its CPU time can still be read, though its memory and connections cannot.
         self.sample(&Sockets::default(), self.counting);
-        match self.life.take().and_then(|mut life| life.child.wait().ok()) {
+        match self.life.take().and_then(|mut life| life.child.0.wait().ok()) {
             Some(status) if status.signal() != Some(Signal::KILL.as_raw()) => Err(self.died(status)),
             _ => Ok(()),
         }
@@ -104,7 +102,7 @@ impl Process {
     /// Fails, with the end of its log, if it has exited although nobody killed it.
     pub fn check(&mut self) -> Result<()> {
         self.anchor.iter_mut().try_for_each(Anchor::check)?;
-        let Some(status) = self.life.as_mut().and_then(|life| self.switch.unexpected_exit(&mut life.child))
+        let Some(status) = self.life.as_mut().and_then(|life| self.switch.unexpected_exit(&mut life.child.0))
         else {
             return Ok(());
         };
@@ -177,12 +175,4 @@ fn hasten(pid: u32) {
     for thread in threads.filter_map(|thread| Pid::from_raw(thread.file_name().to_str()?.parse().ok()?)) {
         let _ = setpriority_process(Some(thread), 0);
     }
-}
-
-/// The last lines of a log, for an error message.
-pub(crate) fn tail(path: &Path) -> String {
-    let log = String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into_owned();
-    let lines: Vec<_> = log.lines().collect();
-    let tail = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
-    format!("The end of {}:\n{tail}", path.display())
 }

@@ -179,17 +179,10 @@ mod tests {
     use std::fs::{self, File};
     use std::os::unix::fs::PermissionsExt;
     use std::process::Command;
-    use std::time::Instant;
 
     fn until<T>(what: &str, ask: impl Fn() -> Option<T>) -> T {
-        let start = Instant::now();
-        loop {
-            if let Some(answer) = ask() {
-                return answer;
-            }
-            assert!(start.elapsed() < Duration::from_secs(60), "gave up waiting until {what}");
-            std::thread::sleep(Duration::from_millis(10));
-        }
+        gridsum_fixtures::process::poll(Duration::from_secs(60), 10, ask)
+            .unwrap_or_else(|| panic!("gave up waiting until {what}"))
     }
 
     #[test]

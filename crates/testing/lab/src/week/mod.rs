@@ -10,26 +10,27 @@ mod clock;
 mod loads;
 mod meters;
 mod operators;
-mod process;
 mod story;
 mod utility;
 
 pub use clock::WoundClock;
 
 use crate::keys::Keys;
+use crate::testbed::tethered;
 use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, Which};
 use gridsum_client::{SendOptions, Uploader, UploaderConfig};
+use gridsum_fixtures::process::Logged;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::{Interval, MeterId, Operator, Threshold};
 use loads::Loads;
 use meters::{Letter, Meters};
 use operators::Operators;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use story::{Event, HOUR_MS, HOURS, Story};
 use utility::Utility;
@@ -182,7 +183,11 @@ impl Parties {
     }
 
     fn check(&mut self) -> Result<()> {
-        self.operators.running.values_mut().chain(&mut self.utility.office).try_for_each(|it| it.check())
+        self.operators
+            .running
+            .values_mut()
+            .chain(&mut self.utility.office)
+            .try_for_each(|it| it.check("a process"))
     }
 }
 
@@ -225,4 +230,12 @@ async fn eventually<T, E: Into<anyhow::Error>, F: Future<Output = Result<T, E>>>
             outcome => return outcome.map_err(Into::into),
         }
     }
+}
+
+/// Runs the lab's program in `folder`, and appends its output to `logs/NAME.log` there.
+fn launch(program: &Path, folder: &Path, name: &str, arguments: &str) -> Result<Logged> {
+    let mut command = tethered(program);
+    command.args(arguments.split(' ')).current_dir(folder).env_clear().env("GRIDSUM_ALLOW_LAB_KEYS", "1");
+    command.env("RUNTIME_DIRECTORY", format!("{name}/run"));
+    Logged::start(&mut command, folder.join(format!("logs/{name}.log")))
 }

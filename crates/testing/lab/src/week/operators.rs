@@ -1,7 +1,6 @@
 //! Seven nodes on a wound clock, with the keys for two epochs.
 
 use super::WoundClock;
-use super::process::Process;
 use super::story::{DISTRICTS, START_MS, Story};
 use crate::cache::Cache;
 use crate::folder::{Addresses, NodeFolder};
@@ -11,6 +10,7 @@ use crate::scenario::{Meter, Scenario, Script};
 use crate::testbed::Port;
 use anyhow::Result;
 use gridsum_ceremony::KeyFolder;
+use gridsum_fixtures::process::Logged;
 use gridsum_protocol::committee::{Committee, Terms};
 use gridsum_protocol::cover::COVERAGE_DEFAULT_PERCENT;
 use gridsum_protocol::roster::Class;
@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub(super) struct Operators {
-    pub running: BTreeMap<Operator, Process>,
+    pub running: BTreeMap<Operator, Logged>,
     pub clock: WoundClock,
     pub first: Arc<Committee>,
     /// Its keys are in place, and it waits for the operators to approve it.
@@ -104,8 +104,7 @@ impl Operators {
             if !self.running.contains_key(&operator) {
                 let name = format!("operator{operator}");
                 let arguments = format!("lab-node --config {name}/node.toml --clock clock");
-                self.running
-                    .insert(operator, Process::start(&self.program, &self.folder, &name, &arguments)?);
+                self.running.insert(operator, super::launch(&self.program, &self.folder, &name, &arguments)?);
             }
         }
         Ok(())

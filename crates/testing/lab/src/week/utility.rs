@@ -1,6 +1,5 @@
 //! The utility: its calendar and tariff, and its office, which is the ordinary `gridsum office run`.
 
-use super::process::Process;
 use super::story::{Event, HOUR_MS, Story};
 use crate::keys::Keys;
 use crate::testbed::Port;
@@ -9,6 +8,7 @@ use gridsum_billing::file::Standing;
 use gridsum_ceremony::files::establish_key;
 use gridsum_client::access::Access;
 use gridsum_client::uplink::{OfficeLink, Transport};
+use gridsum_fixtures::process::Logged;
 use gridsum_office::Store;
 use gridsum_protocol::billing::{Approval, OfficeSecret, SignedCalendar};
 use gridsum_protocol::committee::Committee;
@@ -39,7 +39,7 @@ per_day = 0.35
 "#;
 
 pub(super) struct Utility {
-    pub office: Option<Process>,
+    pub office: Option<Logged>,
     /// With five operators' consent.
     pub calendar: SignedCalendar,
     port: Port,
@@ -84,7 +84,7 @@ impl Utility {
             "office run --accept-one-disk --begin-journal --committee committee.toml --office-key office.key --listen {}",
             self.port.address()
         );
-        self.office = Some(Process::start(&self.program, &self.folder, "office", &arguments)?);
+        self.office = Some(super::launch(&self.program, &self.folder, "office", &arguments)?);
         Ok(())
     }
 

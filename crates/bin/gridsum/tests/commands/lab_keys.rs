@@ -1,10 +1,7 @@
 //! A committee that the lab made is refused, unless it is asked for. Tests of running committees are the lab's.
 
-#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
-
-use gridsum_protocol::rehearsal::{Rehearsal, lab_utility};
-use gridsum_protocol::{Hash, Threshold};
-use std::process::Command;
+use gridsum_fixtures::played::nowhere;
+use gridsum_protocol::rehearsal::lab_utility;
 use tempfile::TempDir;
 
 const REFUSAL: &str = "has lab keys";
@@ -47,9 +44,7 @@ fn a_node_refuses_lab_keys_before_it_reads_its_own() {
 
 /// A folder with a lab committee's file, at whose addresses nobody listens.
 fn folder() -> TempDir {
-    let nowhere = |_, _| ("127.0.0.1:1".into(), "http://127.0.0.1:1".into());
-    let mut rehearsal =
-        Rehearsal::new(Threshold::new(4).unwrap(), 1, Hash::default(), nowhere, &mut rand::rng());
+    let mut rehearsal = nowhere();
     rehearsal.terms.utility = lab_utility().public();
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("committee.toml"), rehearsal.sign().unwrap().to_toml()).unwrap();
@@ -58,8 +53,7 @@ fn folder() -> TempDir {
 
 /// The exit code, and the standard error.
 fn run(folder: &TempDir, arguments: &str) -> (Option<i32>, String) {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum"));
-    command.env_clear().env("GRIDSUM_COMMITTEE", "committee.toml").current_dir(folder);
-    let output = command.args(arguments.split(' ')).output().unwrap();
+    let output =
+        crate::gridsum(folder, arguments).env("GRIDSUM_COMMITTEE", "committee.toml").output().unwrap();
     (output.status.code(), String::from_utf8(output.stderr).unwrap())
 }

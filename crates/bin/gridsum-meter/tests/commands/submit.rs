@@ -1,19 +1,10 @@
 //! `submit`, `request` and `response`, against a gateway that saves every report and whose answers can be lost.
 
-#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
-
-#[allow(dead_code, reason = "the core's own tests use the rest")]
-#[path = "../../../edge/meter/tests/core/flash.rs"]
-mod flash;
-#[allow(dead_code, reason = "the core's own tests use the rest")]
-#[path = "../../../edge/meter/tests/core/town.rs"]
-mod town;
-#[allow(dead_code, reason = "the core's own tests use the rest")]
-#[path = "../../../edge/meter/tests/core/world.rs"]
-mod world;
-
+use crate::town;
+use crate::world::{self, World};
 use axum::http::{StatusCode, Uri};
 use gridsum_client::now_ms;
+use gridsum_fixtures::process::{Guarded, expect};
 use gridsum_meter::home::Home;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response, Wanted};
@@ -27,7 +18,6 @@ use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tempfile::TempDir;
-use world::World;
 
 #[derive(Clone, Copy)]
 enum Answers {
@@ -53,8 +43,8 @@ impl Site {
     fn new(world: World) -> Self {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         let site = Self {
+            folder: crate::folder(&world.trusted(), 7),
             world: Arc::new(world),
-            folder: tempfile::tempdir().unwrap(),
             gateway: format!("coap://{}", socket.local_addr().unwrap()),
             answers: Arc::new(Mutex::new(Answers::Receipts)),
         };
@@ -85,8 +75,7 @@ impl Site {
                 world.respond(&caller, &response).map(|bytes| socket.send_to(&bytes, from));
             }
         });
-        fs::write(site.path("committee.toml"), site.world.trusted().to_toml()).unwrap();
-        site.run(0, "init --meter 7 --district North");
+
         site
     }
 
@@ -99,21 +88,12 @@ impl Site {
     }
 
     fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum-meter"));
-        command
-            .env_clear()
-            .env("GRIDSUM_COMMITTEE", "committee.toml")
-            .env("RUNTIME_DIRECTORY", self.path(""));
-        command.current_dir(&self.folder).args(arguments.split_whitespace());
-        command
+        crate::meter(&self.folder, arguments)
     }
 
     #[track_caller]
     fn run(&self, code: i32, arguments: &str) -> String {
-        let output = self.output(arguments);
-        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        assert_eq!(output.status.code(), Some(code), "{arguments}: {said}");
-        said
+        expect(code, &mut self.command(arguments))
     }
 
     #[track_caller]
@@ -218,13 +198,12 @@ fn so_it_has_after_one_that_was_killed() {
     let site = Site::new(World::with_interval(2000));
     *site.answers.lock().unwrap() = Answers::Lost;
     let command = |wh: i64| format!("submit --gateway {} --no-direct --wh {wh}", site.gateway);
-    let mut first = site.command(&command(1000)).spawn().unwrap();
+    let mut first = Guarded::start(&mut site.command(&command(1000)));
     while site.readings().is_empty() {
-        assert_eq!(first.try_wait().unwrap(), None);
+        assert_eq!(first.0.try_wait().unwrap(), None);
         std::thread::sleep(Duration::from_millis(20));
     }
-    first.kill().unwrap();
-    first.wait().unwrap();
+    drop(first);
     site.await_close();
     *site.answers.lock().unwrap() = Answers::Receipts;
     site.run(1, &command(30));
@@ -271,11 +250,11 @@ fn it_takes_that_word_though_no_try_lasts_long_enough_to_be_given_up() {
         *site.answers.lock().unwrap() = Answers::Hint(Notice::WrongClass);
         let start = |command: &str| {
             let line = format!("{command} --gateway {} --no-direct --timeout 3600", site.gateway);
-            site.command(&line).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap()
+            Guarded::start(site.command(&line).stdin(Stdio::piped()).stdout(Stdio::null()))
         };
         let mut programs = Vec::from_iter(is_running.then(|| start("run --csv --tolerance 1")));
         for run in &programs {
-            writeln!(run.stdin.as_ref().unwrap(), "time,import_wh,export_wh").unwrap();
+            writeln!(run.0.stdin.as_ref().unwrap(), "time,import_wh,export_wh").unwrap();
         }
         let has_followed = (0..30).any(|_| {
             site.await_close();
@@ -283,16 +262,13 @@ fn it_takes_that_word_though_no_try_lasts_long_enough_to_be_given_up() {
             match is_running {
                 true => {
                     let (close_s, wh) = (site.world.trusted().schedule().close(last) / 1000, last * 7);
-                    writeln!(programs[0].stdin.as_ref().unwrap(), "{close_s},{wh},0").unwrap();
+                    writeln!(programs[0].0.stdin.as_ref().unwrap(), "{close_s},{wh},0").unwrap();
                 }
                 false => programs.push(start(&format!("submit --wh 7 --interval {last}"))),
             }
             site.path("meter/class.json").exists()
         });
-        for mut program in programs {
-            program.kill().unwrap();
-            program.wait().unwrap();
-        }
+
         assert!(has_followed, "{is_running}");
     }
 }

@@ -1,14 +1,13 @@
 //! What `run` makes of inputs that are odd, or hold nothing. No operator is up, so readings stay in the outbox.
 
-#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
-
 use gridsum_client::now_ms;
+use gridsum_fixtures::played::nowhere;
+use gridsum_fixtures::process::Guarded;
 use gridsum_meter::home::Home;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::row::utc;
 use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::{Hash, Threshold};
-use std::io::{BufRead, BufReader, Write};
+use std::io::Write;
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -23,25 +22,13 @@ struct Meter {
 
 impl Meter {
     fn new() -> Self {
-        let nowhere = |_, _| ("127.0.0.1:1".into(), "http://127.0.0.1:1".into());
-        let mut rehearsal =
-            Rehearsal::new(Threshold::new(4).unwrap(), 1, Hash::default(), nowhere, &mut rand::rng());
-        let (start_s, folder) = (now_ms() / 1000 - 7200, tempfile::tempdir().unwrap());
+        let (mut rehearsal, start_s) = (nowhere(), now_ms() / 1000 - 7200);
         rehearsal.terms.schedule = Schedule::new((start_s + 900) * 1000, 900_000, 60_000);
-        std::fs::write(folder.path().join("committee.toml"), rehearsal.sign().unwrap().to_toml()).unwrap();
-        let meter = Self { folder, rehearsal, start_s };
-        assert!(meter.command("init --meter 1 --district North").output().unwrap().status.success());
-        meter
+        Self { folder: crate::folder(&rehearsal.sign().unwrap(), 1), rehearsal, start_s }
     }
 
     fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum-meter"));
-        command
-            .env_clear()
-            .env("GRIDSUM_COMMITTEE", "committee.toml")
-            .env("RUNTIME_DIRECTORY", self.folder.path());
-        command.current_dir(&self.folder).args(arguments.split_whitespace());
-        command
+        crate::meter(&self.folder, arguments)
     }
 
     /// Returns whether it succeeded, and its log. The input is the file `input`, and standard input too.
@@ -143,7 +130,7 @@ fn parity_bits_are_dropped_on_every_way_in() {
 fn a_live_input_that_holds_no_telegram_is_named_long_before_it_has_filled_a_buffer() {
     let (meter, bridge) = (Meter::new(), TcpListener::bind("127.0.0.1:0").unwrap());
     let mut command = meter.command(&format!("run --tcp {}", bridge.local_addr().unwrap()));
-    let mut run = command.stderr(Stdio::piped()).spawn().unwrap();
+    let (_run, mut log) = Guarded::logging(&mut command);
     let mut socket = bridge.accept().unwrap().0;
     std::thread::spawn(move || {
         for _ in 0..120 {
@@ -151,9 +138,8 @@ fn a_live_input_that_holds_no_telegram_is_named_long_before_it_has_filled_a_buff
             std::thread::sleep(Duration::from_secs(1));
         }
     });
-    let mut log = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
+
     let warning = log.find(|line| line.contains("telegram")).unwrap();
-    run.kill().and_then(|()| run.wait()).unwrap();
     assert!(warning.contains("data comes, but holds no telegram: this is JSON"), "{warning}");
 }
 
@@ -162,14 +148,13 @@ fn a_live_input_that_holds_no_telegram_is_named_long_before_it_has_filled_a_buff
 fn a_write_that_fails_does_not_end_a_live_run() {
     let meter = Meter::new();
     let mut run = meter.command("run --csv --timeout 1");
-    let mut run = run.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-    let (mut input, mut log) =
-        (run.stdin.take().unwrap(), BufReader::new(run.stderr.take().unwrap()).lines());
+    let (mut run, mut log) = Guarded::logging(run.stdin(Stdio::piped()).stdout(Stdio::null()));
+    let mut input = run.0.stdin.take().unwrap();
     writeln!(input, "time,import_wh,export_wh").unwrap();
     // A bad row is logged once the row before it has been dealt with.
     let mut give = |after_s: u64, wh: u64| {
         writeln!(input, "{},{wh},0\nbad", meter.start_s + after_s).unwrap();
-        assert!(log.any(|line| line.unwrap().contains("the row has 1 values")), "it has ended");
+        assert!(log.any(|line| line.contains("the row has 1 values")), "it has ended");
     };
     let [book, aside] = ["meter/book", "aside"].map(|name| meter.folder.path().join(name));
     give(0, 1001);
@@ -177,7 +162,7 @@ fn a_write_that_fails_does_not_end_a_live_run() {
     give(900, 1420);
     std::fs::remove_dir(&book).and_then(|()| std::fs::rename(&aside, &book)).unwrap();
     give(901, 1422);
-    run.kill().and_then(|()| run.wait()).unwrap();
+    drop(run);
     let home = Home::open(&meter.folder.path().join("meter"), meter.rehearsal.sign().unwrap().into(), |_| {});
     assert_eq!(home.unwrap().peek(|it| it.reading(0)), Some(421));
 }
@@ -196,9 +181,8 @@ fn a_meter_that_gets_no_answers_says_so_though_each_try_is_replaced() {
     std::fs::write(meter.folder.path().join("committee.toml"), meter.rehearsal.sign().unwrap().to_toml())
         .unwrap();
     let mut run = meter.command("run --csv --timeout 3600");
-    let mut run = run.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-    let (mut input, mut log) =
-        (run.stdin.take().unwrap(), BufReader::new(run.stderr.take().unwrap()).lines());
+    let (mut run, mut log) = Guarded::logging(run.stdin(Stdio::piped()).stdout(Stdio::null()));
+    let mut input = run.0.stdin.take().unwrap();
     writeln!(input, "time,import_wh,export_wh").unwrap();
     (0..60)
         .map(|step| now_ms() / 1000 + step)
@@ -206,9 +190,9 @@ fn a_meter_that_gets_no_answers_says_so_though_each_try_is_replaced() {
     let (stop, stopped) = std::sync::mpsc::channel::<()>();
     let ender = std::thread::spawn(move || {
         let _ = stopped.recv_timeout(Duration::from_secs(90));
-        run.kill().and_then(|()| run.wait()).unwrap();
+        drop(run);
     });
-    let has_said = log.any(|line| line.unwrap().contains("no receipt has come yet"));
+    let has_said = log.any(|line| line.contains("no receipt has come yet"));
     drop(stop);
     ender.join().unwrap();
     assert!(has_said);

@@ -1,9 +1,7 @@
 //! What a person is told about a file of meters.
 
-#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
-
+use crate::gridsum;
 use gridsum_register::roster_csv::{MeterList, read_roster};
-use std::process::Command;
 
 #[test]
 fn an_error_in_a_csv_names_its_line_and_column() {
@@ -32,9 +30,9 @@ fn an_error_in_a_csv_names_its_line_and_column() {
     ];
     for (csv, complaint) in cases {
         std::fs::write(folder.path().join("meters.csv"), csv).unwrap();
-        let arguments = "roster change --committee absent --utility-key absent --enrol meters.csv".split(' ');
-        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum"));
-        let error = command.args(arguments).current_dir(&folder).output().unwrap().stderr;
+        let arguments = "roster change --committee absent --utility-key absent --enrol meters.csv";
+
+        let error = gridsum(&folder, arguments).output().unwrap().stderr;
         let error = String::from_utf8(error).unwrap();
         assert!(error.contains(complaint), "{error}");
     }
@@ -90,8 +88,8 @@ fn a_mistyped_zone_is_not_taken_for_utc() {
         ("", "", "absent"),
     ] {
         let arguments = format!("roster sync absent --committee absent --utility-key absent{option}");
-        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum"));
-        let output = command.args(arguments.split(' ')).env("TZ", zone).current_dir(&folder).output();
+
+        let output = gridsum(&folder, &arguments).env("TZ", zone).output();
         let error = String::from_utf8(output.unwrap().stderr).unwrap();
         assert!(error.contains(complaint), "{zone}: {error}");
     }

@@ -1,8 +1,8 @@
 //! `gridsum backup` and `gridsum restore`, on files alone. `examples/daily-work/backup.sh` restores a running node.
 
-#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
-
+use crate::gridsum;
 use gridsum_ceremony::{KeyFolder, files};
+use gridsum_fixtures::process::{Guarded, expect};
 use gridsum_protocol::Threshold;
 use gridsum_protocol::amendment::{Change, Overlap, RosterChange};
 use gridsum_protocol::committee::Committee;
@@ -10,10 +10,8 @@ use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
 use gridsum_register::{Approval, ApprovalFolder, Basis, Case, Register, assess};
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
 
 const KEPT: [&str; 8] = [
     "etc/tls/certificate.pem",
@@ -109,11 +107,8 @@ impl Machine {
 
     #[track_caller]
     fn run(&self, code: i32, arguments: &str, says: &str) {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum"));
-        command.args(arguments.split(' ')).current_dir(&self.0).env("GRIDSUM_CONFIG", "etc/node.toml");
-        let output = command.output().unwrap();
-        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        assert!(output.status.code() == Some(code) && text.contains(says), "{text}");
+        let text = expect(code, gridsum(&self.0, arguments).env("GRIDSUM_CONFIG", "etc/node.toml"));
+        assert!(text.contains(says), "{text}");
     }
 }
 
@@ -206,15 +201,14 @@ fn a_folder_that_is_followed_has_just_the_backup_of_the_present_keys() {
 
     let (first, vault) = (it.approve_next().0, it.path("vault"));
     it.keys().note_adopted(&first).unwrap();
-    let mut follower = Command::new(env!("CARGO_BIN_EXE_gridsum"));
-    follower.args(["backup", "--follow", "--config"]).arg(it.path("etc/node.toml")).arg(&vault);
-    let mut follower = follower.stdout(Stdio::piped()).spawn().unwrap();
-    let mut said = BufReader::new(follower.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let (follower, mut said) = Guarded::printing(
+        gridsum(&it.0, "backup --follow --config").arg(it.path("etc/node.toml")).arg(&vault),
+    );
     said.next().unwrap();
     let (next, secrets) = it.approve_next();
     it.keys().note_adopted(&next).unwrap();
     let line = said.find(|line| line.contains("-epoch-2-")).unwrap();
-    follower.kill().and_then(|()| follower.wait()).unwrap();
+    drop(follower);
     assert!(it.keys().is_backed_up() && fs::read_dir(&vault).unwrap().count() == 2);
 
     let sound = fs::read(&secrets).unwrap();
