@@ -227,6 +227,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [The fleet](fleet.md): millions of separate meters on a few cores, and two things that they found in the node.
 - [A cheap lab](a-cheap-lab.md): reports from tables, receipts verified in bulk, and a node's pads in lanes.
 - [Three scripts](three-scripts.md): where the sixteen benchmarks and loads went, and two models that stay.
+- [Merging crates](merging-crates.md): from 39 to 32, one launcher of processes, and why the tests did not shrink.
 - [Attacking the lean node](attacking-the-lean-node.md): 18 runs with liars, wrong clues and an upgrade in an open interval.
 - [Liars](liars.md): six attacks that worked.
 - [The simulator](simulator.md): six bugs that it found.
