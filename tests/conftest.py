@@ -3,7 +3,6 @@
 import os
 import re
 import shutil
-import signal
 import subprocess
 import time
 import tomllib
@@ -14,11 +13,8 @@ from pathlib import Path
 import pytest
 import requests
 from playwright.sync_api import expect, sync_playwright
+from programs import GRIDSUM_LAB, PATIENCE_S, demo, started
 
-ROOT = Path(__file__).resolve().parent.parent
-PROGRAMS = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
-GRIDSUM, GRIDSUM_METER, GRIDSUM_LAB = (PROGRAMS / name for name in ("gridsum", "gridsum-meter", "gridsum-lab"))
-PATIENCE_S = 300
 PAST_GAP = 150
 # Browsers trust 127.0.0.1 as they do https. Under another name it is plain http, as on a control room's network.
 LAN_HOST = "control-room.test"
@@ -68,35 +64,22 @@ def past(tmp_path_factory):
 def run_past(folder, *options):
     """Made-up totals from the real read API, and the process that serves them as all seven operators."""
     file = folder / "committee.toml"
-    with subprocess.Popen([GRIDSUM_LAB, "past", "--out", file, *options], stdout=subprocess.PIPE, text=True) as server:
-        try:
-            url = server.stdout.readline().split()[-1]
-            yield Committee(file, [url], url), server
-        finally:
-            server.kill()
+    with started(GRIDSUM_LAB, "past", "--out", file, *options, stdout=subprocess.PIPE) as server:
+        url = server.stdout.readline().split()[-1]
+        yield Committee(file, [url], url), server
 
 
 @contextmanager
 def run_demo(folder):
     """The demo, once it has published interval 0."""
     log = folder / "demo.log"
-    with log.open("w") as output:
-        command = [GRIDSUM_LAB, "demo", "--keep-running", "--no-bills", "--meters", "600"]
-        demo = subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
-    try:
-        deadline = time.monotonic() + PATIENCE_S
-        while not (announced := re.search(r"source (\S+)\s", log.read_text())):
-            assert demo.poll() is None and time.monotonic() < deadline, log.read_text()
-            time.sleep(0.1)
-        file = Path(announced[1]).with_name("committee.toml")
+    with demo(log, r"source (\S+)\s", "--no-bills", "--meters", "600") as settings:
+        file = Path(settings).with_name("committee.toml")
         members = tomllib.loads(file.read_text())["terms"]["members"]
         page = re.search(r"Control room: (\S+)", log.read_text())[1]
         live = Committee(file, [member["workers"][0]["url"] for member in members], page)
         live.publication(0)
         yield live
-    finally:
-        demo.send_signal(signal.SIGINT)
-        demo.wait(timeout=60)
 
 
 @pytest.fixture(scope="module")

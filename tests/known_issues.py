@@ -3,12 +3,10 @@
 import os
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
+from programs import PROGRAMS, ROOT, attempt
 
-ROOT = Path(__file__).resolve().parent.parent
-PROGRAMS = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
 SCRIPT_LIMIT_S = 900
 
 
@@ -26,10 +24,14 @@ def demand(promise_kept, what_happened):
         raise BugShowed(what_happened)
 
 
+def skip_without_namespaces(options):
+    if attempt("unshare", options, "true").returncode:
+        pytest.skip("needs user namespaces")
+
+
 def reproduce(script, *arguments):
     """Runs a script of reproductions/, which exits with 1 if its bug shows and with 0 if it does not."""
-    if subprocess.run(["unshare", "-rnm", "true"], capture_output=True, check=False).returncode:
-        pytest.skip("needs user namespaces")
+    skip_without_namespaces("-rnm")
     done = subprocess.run(
         [sys.executable, "-B", ROOT / "tests/reproductions" / script, *arguments],
         cwd=ROOT,

@@ -3,7 +3,6 @@
 import io
 import json
 import re
-import subprocess
 from datetime import UTC, date, datetime, timedelta
 from importlib.resources import files
 from urllib.error import HTTPError
@@ -13,9 +12,10 @@ from zoneinfo import ZoneInfo, reset_tzpath
 import pandas as pd
 import pytest
 import requests
-from conftest import GRIDSUM, PAST_GAP
+from conftest import PAST_GAP
 from gridsum import Areas, Client, Unavailable, UnknownDistrict, meter_id, meter_number
 from known_issues import demand, known_issue
+from programs import GRIDSUM, attempt
 from python.support import Network, vector
 
 TZ = "Europe/Amsterdam"
@@ -38,8 +38,7 @@ def from_api(past, path, districts=(), **query):
 
 
 def run(past, *arguments):
-    command = [GRIDSUM, "totals", "--committee", past.file, *arguments]
-    return subprocess.run(command, capture_output=True, text=True)
+    return attempt(GRIDSUM, "totals", "--committee", past.file, *arguments)
 
 
 def everywhere(past, per, start, end, districts=(), tz=TZ, homes_only=False):

@@ -3,8 +3,8 @@
 import os
 import subprocess
 
-from conftest import GRIDSUM_LAB, ROOT
 from ports import reserve_port
+from programs import GRIDSUM_LAB, ROOT
 
 
 def test_one_node_passes_and_acks_every_reading_that_stand_ins_send_it(tmp_path):

@@ -17,7 +17,8 @@ from urllib.parse import urlsplit
 
 import aiocoap
 import pytest
-from conftest import GRIDSUM, GRIDSUM_METER, PATIENCE_S, ROOT, run_demo
+from conftest import run_demo
+from programs import GRIDSUM, GRIDSUM_METER, PATIENCE_S, ROOT, attempt, run, started
 
 OPERATORS = range(1, 8)
 #: Operators take reports from this long before the close.
@@ -29,8 +30,7 @@ NOTICES = (1, 2)
 
 
 def libcoap(uri, request, response):
-    command = ["coap-client-notls", "-m", "post", "-f", request, "-o", response, "-B", "60", uri]
-    subprocess.run(command, check=True, timeout=PATIENCE_S)
+    run("coap-client-notls", "-m", "post", "-f", request, "-o", response, "-B", "60", uri)
 
 
 def python_aiocoap(uri, request, response):
@@ -91,8 +91,7 @@ class Meter:
 
     def run(self, verb, *arguments):
         common = ["--dir", self.home, "--committee", self.committee.file, "--interval", self.interval]
-        command = [str(word) for word in [GRIDSUM_METER, verb, *common, *arguments]]
-        return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+        return attempt(GRIDSUM_METER, verb, *map(str, [*common, *arguments]))
 
     def request(self, name, *options):
         """Returns the operator's address if it is for one, the request's file, and a file for the response."""
@@ -122,8 +121,7 @@ class Meter:
         assert verified.returncode == 0, verified.stdout
         receipt = self.home / f"receipts/{self.interval}.json"
         audit = [GRIDSUM, "audit", "--committee", self.committee.file, "--wait", "180", "--receipt", receipt, "--json"]
-        audited = subprocess.run(audit, capture_output=True, text=True, timeout=PATIENCE_S, check=True)
-        assert [it["outcome"] for it in json.loads(audited.stdout)["receipts"]] == ["saved"]
+        assert [it["outcome"] for it in json.loads(run(*audit))["receipts"]] == ["saved"]
         return {int(number) for number in re.findall(r"saved, signed by operator (\d+)", verified.stdout)}
 
 
@@ -136,12 +134,9 @@ def gateway(committee):
 @contextmanager
 def run_gateway(committee):
     command = [GRIDSUM, "gateway", "--committee", committee.file, "--listen", "127.0.0.1:0"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
-        try:
-            address = next(found for line in process.stdout if (found := re.search(r"listening on http://(\S+)", line)))
-            yield f"coap://{address[1]}/r"
-        finally:
-            process.terminate()
+    with started(*command, ended_by=signal.SIGTERM, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
+        address = next(found for line in process.stdout if (found := re.search(r"listening on http://(\S+)", line)))
+        yield f"coap://{address[1]}/r"
 
 
 @pytest.mark.parametrize("post", [libcoap, python_aiocoap])

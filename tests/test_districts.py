@@ -5,8 +5,8 @@ import re
 import subprocess
 
 import pytest
-from conftest import GRIDSUM
 from gridsum import Areas
+from programs import GRIDSUM
 
 
 def plan(folder, rows, *options, more_columns=""):

@@ -8,16 +8,16 @@ import subprocess
 import sys
 import tarfile
 import tempfile
-import time
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import pytest
-from conftest import GRIDSUM, GRIDSUM_METER, PATIENCE_S, ROOT
 from gridsum import Client, Committee, Invalid, Receipt
 from gridsum.encoding import Reader
 from gridsum.epochs import Handover
 from gridsum.hashing import digest
+from known_issues import skip_without_namespaces
+from programs import GRIDSUM, GRIDSUM_METER, ROOT, attempt, run, started, until
 from python.support import Cabal, vector
 
 NOBODY = 65534
@@ -28,12 +28,6 @@ def stored(tmp_path):
     with tarfile.open(ROOT / "tests/data/98886d6b/stored.tar.xz") as archive:
         archive.extractall(tmp_path)
     return tmp_path
-
-
-def run(*command, codes=(0,)):
-    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
-    assert done.returncode in codes, done.stdout + done.stderr
-    return done.stdout if done.returncode == 0 else done.stdout + done.stderr
 
 
 def lines(text):
@@ -211,8 +205,7 @@ def test_the_pages_verifier_agrees_with_the_early_vectors(page, past, stored):
 
 def test_a_mirror_serves_the_public_folder_to_the_commands_and_to_python(stored):
     """The committee file names its ports, so this takes a network of its own."""
-    if subprocess.run(["unshare", "-rn", "true"], capture_output=True, check=False).returncode:
-        pytest.skip("needs user namespaces")
+    skip_without_namespaces("-rn")
     run("unshare", "-rn", sys.executable, "-B", __file__, stored)
 
 
@@ -227,12 +220,9 @@ def read_from_mirrors(stored):
         for port in range(7401, 7417, 2):
             config = stored / f"operator/{port}.toml"
             config.write_text(f'data_dir = "data"\nlisten = "127.0.0.1:{port}"\n{tls}')
-            mirrors.callback(mirrors.enter_context(subprocess.Popen([GRIDSUM, "mirror", "--config", config])).kill)
-            deadline = time.monotonic() + PATIENCE_S
+            mirrors.enter_context(started(GRIDSUM, "mirror", "--config", config))
             probe = ["curl", "-fs", "--cacert", stored / "tls/ca.pem", f"https://127.0.0.1:{port}/v1/committee"]
-            while subprocess.run(probe, stdout=subprocess.DEVNULL, check=False).returncode:
-                assert time.monotonic() < deadline
-                time.sleep(0.1)
+            until(lambda probe=probe: attempt(*probe).returncode == 0)
         before = json.loads((folder / "totals.json").read_text())
         assert json.loads(run(GRIDSUM, "totals", "--interval", interval, "--json")) == before
         run(GRIDSUM, "audit", "--interval", interval)

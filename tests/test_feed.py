@@ -18,9 +18,10 @@ from pathlib import Path
 
 import pytest
 import requests
-from conftest import GRIDSUM, PAST_GAP, PATIENCE_S, PROGRAMS, ROOT, run_past
+from conftest import PAST_GAP, run_past
 from gridsum import Client, Stale
 from ports import reserve_port
+from programs import GRIDSUM, PROGRAMS, ROOT, attempt, started, until
 from pymodbus.client import ModbusTcpClient
 
 PATH = f"{PROGRAMS}:{Path(sys.executable).parent}:{os.environ['PATH']}:/usr/sbin"
@@ -29,14 +30,6 @@ STALE, GOOD, PARTIAL, REFUSED = 0, 1, 3, 4
 ODD = '=a/b+#"\\'
 AREAS = f'district,substation,region\nDistrict 001,Small,All\nDistrict 003,"{ODD.replace(chr(34), 2 * chr(34))}",All\n'
 AREAS += "District 002,,Rest\nDistrict 004,,Rest\n"
-
-
-def until(probe):
-    deadline = time.monotonic() + PATIENCE_S
-    while not (found := probe()):
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
-    return found
 
 
 def is_open(port):
@@ -54,17 +47,11 @@ class Room:
 
     def start(self, name, *command):
         with (self.folder / f"{name}.out").open("a") as out, (self.folder / f"{name}.log").open("w") as log:
-            process = subprocess.Popen(
-                command, cwd=self.folder, stdout=out, stderr=log, env=os.environ | {"PATH": PATH}
-            )
-        self.stack.enter_context(process)
-        self.stack.callback(process.kill)
-        return process
+            options = {"cwd": self.folder, "stdout": out, "stderr": log, "env": os.environ | {"PATH": PATH}}
+            return self.stack.enter_context(started(*command, **options))
 
     def run(self, *arguments):
-        return subprocess.run(
-            [GRIDSUM, *arguments], cwd=self.folder, capture_output=True, text=True, timeout=PATIENCE_S
-        )
+        return attempt(GRIDSUM, *arguments, cwd=self.folder)
 
     def logged(self, pattern, name="feed"):
         return until(lambda: re.search(pattern, (self.folder / f"{name}.log").read_text()))

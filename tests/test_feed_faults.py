@@ -12,10 +12,11 @@ from itertools import islice
 import pytest
 import requests
 import test_feed
-from conftest import GRIDSUM, ROOT, run_past
+from conftest import run_past
 from gridsum import Client
+from programs import GRIDSUM, ROOT, until
 from python.support import Network
-from test_feed import assert_no_gap, until
+from test_feed import assert_no_gap
 
 room, ticking = test_feed.room, test_feed.ticking
 FORGETFUL = "allow_anonymous true\npersistence false"

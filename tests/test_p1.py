@@ -6,10 +6,10 @@ import subprocess
 from decimal import Decimal
 
 import pytest
-from conftest import GRIDSUM_METER, ROOT
 from dsmr_parser import telegram_specifications as specifications
 from dsmr_parser.exceptions import InvalidChecksumError
 from dsmr_parser.parsers import TelegramParser
+from programs import GRIDSUM_METER, ROOT
 
 RECORDINGS = ROOT / "tests/data/p1"
 

@@ -11,10 +11,11 @@ from http.server import BaseHTTPRequestHandler, SimpleHTTPRequestHandler, Thread
 
 import pytest
 import requests
-from conftest import GRIDSUM, LAN_HOST, ROOT, run_demo
+from conftest import LAN_HOST, run_demo
 from gridsum.hashing import merkle_root
 from gridsum.totals import Statement
 from playwright.sync_api import expect
+from programs import GRIDSUM, ROOT
 from python.support import DENIAL, Cabal, vector
 
 PUBLICATIONS = re.compile(r"/v1/intervals/\d+$")

@@ -9,9 +9,10 @@ from statistics import median
 
 import pytest
 import test_page_states
-from conftest import GRIDSUM, PAST_GAP, run_past
+from conftest import PAST_GAP, run_past
 from gridsum import Client
 from playwright.sync_api import expect
+from programs import GRIDSUM
 from test_page_states import ANY_ORIGIN, HISTORIES
 
 # In UTC, as the made-up days are.

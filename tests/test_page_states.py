@@ -2,12 +2,11 @@
 
 import csv
 import re
-import subprocess
 from datetime import UTC, date, datetime, timedelta
 
 import pytest
 import requests
-from conftest import GRIDSUM_LAB, PAST_GAP
+from conftest import PAST_GAP, run_past
 from playwright.sync_api import expect
 from python.support import DENIAL, STRANGERS_404S, Cabal, history, vector
 
@@ -20,11 +19,9 @@ ANY_ORIGIN = {"Access-Control-Allow-Origin": "*"}
 @pytest.fixture(scope="module")
 def town(tmp_path_factory):
     """The address of twenty days of 40 districts, and the interval that is missing, which is at noon two days ago."""
-    gap, file = 18 * 96 + 48, tmp_path_factory.mktemp("town") / "committee.toml"
-    command = [GRIDSUM_LAB, "past", "--out", file, "--days", "20", "--districts", "40", "--gap", str(gap)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
-        yield server.stdout.readline().split()[-1], gap
-        server.terminate()
+    gap = 18 * 96 + 48
+    with run_past(tmp_path_factory.mktemp("town"), "--days=20", "--districts=40", f"--gap={gap}") as (served, _):
+        yield served.page, gap
 
 
 @pytest.fixture

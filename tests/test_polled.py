@@ -14,7 +14,8 @@ from itertools import combinations
 from pathlib import Path
 
 from ports import reserve_port
-from town import ROOT, Town
+from programs import PATIENCE_S, ROOT, until
+from town import Town
 
 sys.path.append(str(ROOT / "examples"))
 from dlms_head_end import post, visit  # noqa: E402
@@ -23,7 +24,6 @@ from dlms_head_end import post, visit  # noqa: E402
 STARVED, CHEATED, SERVED = range(1), range(1, 6), range(6, 206)
 #: An interval lasts a second, and stands for three hours.
 WEEK, CUTOFF_S, NOTICE = 56, 28, 30
-PATIENCE_S = 300
 
 
 def wh(meter: int, interval: int) -> int:
@@ -81,7 +81,7 @@ def test_a_polled_fleet_gives_exact_totals_and_invoices_across_a_rotation_though
         running = [town.start(f"meter{m}", f"{run} --dir meter{m} --mailbox {m}.sock") for m in fleet]
         port = reserve_port(fleet)
         town.start("dlms", f"{ROOT}/examples/dlms_meter.py {port} " + " ".join(f"{m}.sock" for m in fleet))
-        town.until(lambda: all((tmp_path / f"{m}.sock").exists() for m in fleet))
+        until(lambda: all((tmp_path / f"{m}.sock").exists() for m in fleet), pause_s=0.2)
 
         # The new committee takes over about a cutoff and a notice from now, which is within the week.
         town.ceremony("epoch1", "--after epoch0")
@@ -118,7 +118,7 @@ def test_a_polled_fleet_gives_exact_totals_and_invoices_across_a_rotation_though
             rest = total["net_wh"] - sum(wh(m, k) for m in SERVED)
             some = combinations(CHEATED, total["counted_meters"] - len(SERVED))
             assert rest in [sum(wh(m, k) for m in it) for it in some], (k, total)
-            town.until(lambda k=k: all((tmp_path / f"meter{m}/receipts/{k}.json").exists() for m in SERVED))
+            until(lambda k=k: all((tmp_path / f"meter{m}/receipts/{k}.json").exists() for m in SERVED), pause_s=0.2)
             epochs.add(json.loads((tmp_path / f"meter{SERVED[0]}/receipts/{k}.json").read_text())["epoch"])
         assert epochs == {0, 1} and not list(tmp_path.glob("meter0/receipts/*.json"))
 
@@ -131,6 +131,6 @@ def test_a_polled_fleet_gives_exact_totals_and_invoices_across_a_rotation_though
             stated = (it for it in invoices if it["basis"] in ("statement", "spread") and it["kind"] == "import")
             return {int(it["meter"]): int(it["kwh"]) for it in stated}
 
-        town.until(lambda: any(it.done() for it in polls) or billed().keys() >= set(SERVED))
+        until(lambda: any(it.done() for it in polls) or billed().keys() >= set(SERVED), pause_s=0.2)
         assert [it.exception() for it in polls if it.done()] == []
         assert billed().items() <= {m: (sum(wh(m, k) for k in week) + 500) // 1000 for m in fleet[1:]}.items()

@@ -2,13 +2,10 @@
 
 import csv
 import json
-import os
 import re
 import shutil
-import signal
 import sqlite3
 import subprocess
-import time
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from datetime import datetime
@@ -17,9 +14,10 @@ from zoneinfo import ZoneInfo
 
 import pytest
 import requests
-from conftest import GRIDSUM, GRIDSUM_LAB, LAN_HOST, PATIENCE_S
+from conftest import LAN_HOST
 from lxml import etree
 from playwright.sync_api import expect
+from programs import GRIDSUM, PATIENCE_S, attempt, demo, started
 from samples import ESPI_SCHEMA, needs_samples
 from test_page_states import expect_stale_in_sight
 
@@ -32,7 +30,7 @@ class Week:
     folder: Path
 
     def gridsum(self, arguments):
-        return subprocess.run([GRIDSUM, *arguments.split()], cwd=self.folder, capture_output=True, text=True)
+        return attempt(GRIDSUM, *arguments.split(), cwd=self.folder)
 
     def meter(self, event):
         return re.search(rf"^(\d+),\w+,{event},", (self.folder / "homes.csv").read_text(), re.M)[1]
@@ -44,28 +42,16 @@ class Week:
     @contextmanager
     def view(self, arguments):
         command = [GRIDSUM, *f"office view --listen 127.0.0.1:0 {arguments}".split()]
-        with subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE, text=True) as view:
-            try:
-                yield view.stdout.readline().split()[-1], view
-            finally:
-                view.kill()
+        with started(*command, cwd=self.folder, stdout=subprocess.PIPE) as view:
+            yield view.stdout.readline().split()[-1], view
 
 
 @pytest.fixture(scope="module")
 def week(tmp_path_factory):
     folder = tmp_path_factory.mktemp("bills")
-    log, command = folder / "demo.log", [GRIDSUM_LAB, "demo", "--keep-running", "--meters", "200"]
-    with log.open("w") as output:
-        demo = subprocess.Popen(command, stdout=output, stderr=output, env={**os.environ, "TMPDIR": str(folder)})
-    try:
-        deadline = time.monotonic() + 2 * PATIENCE_S
-        while not (announced := re.search(r"Settlement view: (\S+)\s", log.read_text())):
-            assert demo.poll() is None and time.monotonic() < deadline, log.read_text()
-            time.sleep(0.1)
-        yield Week(announced[1], next(folder.glob("gridsum-week-*")))
-    finally:
-        demo.send_signal(signal.SIGINT)
-        demo.wait(timeout=60)
+    log = folder / "demo.log"
+    with demo(log, r"Settlement view: (\S+)\s", "--meters", "200", seconds=2 * PATIENCE_S, TMPDIR=str(folder)) as url:
+        yield Week(url, next(folder.glob("gridsum-week-*")))
     assert list(folder.iterdir()) == [log]
 
 

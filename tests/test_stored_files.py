@@ -13,9 +13,10 @@ from pathlib import Path
 
 import pytest
 import requests
-from conftest import GRIDSUM, GRIDSUM_METER, PATIENCE_S, ROOT
 from gridsum import Client, Committee, Receipt
-from test_early_files import changed_bills, lines, run
+from known_issues import skip_without_namespaces
+from programs import GRIDSUM, GRIDSUM_METER, PATIENCE_S, ROOT, run, started
+from test_early_files import changed_bills, lines
 
 COMMITTEE = "epoch0/committee.toml"
 
@@ -110,8 +111,7 @@ def test_a_meter_shows_its_old_receipt_and_signs_nothing_again():
 
 def test_the_committee_carries_on_from_its_folders():
     """The committee file names its ports, so this takes a network of its own."""
-    if subprocess.run(["unshare", "-rn", "true"], capture_output=True, check=False).returncode:
-        pytest.skip("needs user namespaces")
+    skip_without_namespaces("-rn")
     run("unshare", "-rn", sys.executable, "-B", __file__)
 
 
@@ -121,10 +121,8 @@ def carry_on(processes):
 
     def start(name, *arguments):
         (memory := Path(f"run-{name}").absolute()).mkdir()
-        process = subprocess.Popen(
-            [GRIDSUM, *arguments, "--log", "warn"], env=os.environ | {"RUNTIME_DIRECTORY": str(memory)}
-        )
-        processes.callback(processes.enter_context(process).kill)
+        env = os.environ | {"RUNTIME_DIRECTORY": str(memory)}
+        processes.enter_context(started(GRIDSUM, *arguments, "--log", "warn", env=env))
 
     # No operator is there yet, so the handover is from the gateway's own file.
     files = ["--tokens", "gateway/tokens.toml", "--handovers", "gateway/handovers"]

@@ -3,17 +3,12 @@
 import os
 import subprocess
 import sys
-import time
 import tomllib
-from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
 from ports import reserve_port
-
-ROOT = Path(__file__).resolve().parent.parent
-PROGRAMS = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "debug"
-PATIENCE_S = 300
+from programs import PROGRAMS, hold_ceremony, run, started
 
 
 def command(line: str) -> list[str | Path]:
@@ -31,34 +26,19 @@ class Town:
         self.addresses = [f"127.0.0.1:{port}" for port in ports]
 
     def run(self, line: str) -> str:
-        done = subprocess.run(command(line), cwd=self.folder, capture_output=True, text=True)
-        assert done.returncode == 0, f"{line}\n{done.stdout}{done.stderr}"
-        return done.stdout
+        return run(*command(line), cwd=self.folder, timeout=None)
 
     def start(self, name: str, line: str, text: str = "") -> subprocess.Popen[str]:
         env = os.environ | {"RUNTIME_DIRECTORY": f"run/{name}"}
         with (self.folder / f"{name}.log").open("w") as log:
-            streams = {"stdin": subprocess.PIPE, "stdout": log, "stderr": log, "text": True}
-            process = self.stack.enter_context(subprocess.Popen(command(line), cwd=self.folder, env=env, **streams))
-        self.stack.callback(process.kill)
+            streams = {"stdin": subprocess.PIPE, "stdout": log, "stderr": log}
+            process = self.stack.enter_context(started(*command(line), cwd=self.folder, env=env, **streams))
         print(text, end="", file=process.stdin, flush=True)
         return process
 
-    def until(self, condition: Callable[[], bool]) -> None:
-        deadline = time.monotonic() + PATIENCE_S
-        while not condition():
-            assert time.monotonic() < deadline, f"it never came about; the logs are in {self.folder}"
-            time.sleep(0.2)
-
-    def ceremony(self, exchange: str, plan: str) -> None:
-        for i in range(7):
-            addresses = f"--url http://{self.addresses[i]} --peer-address {self.addresses[7 + i]}"
-            self.run(f"gridsum ceremony card --dir operator{i} --exchange {exchange} --name Operator{i} {addresses}")
-        planned = self.run(f"gridsum ceremony plan --exchange {exchange} --utility-key utility.key {plan}")
-        fingerprint = planned.split("fingerprint ")[1].split()[0]
-        for step in (f"contribute --register meters.csv --fingerprint {fingerprint}", "sign", "finish --no-anchor"):
-            for i in range(7):
-                self.run(f"gridsum ceremony {step} --dir operator{i} --exchange {exchange}")
+    def ceremony(self, exchange: str, terms: str) -> None:
+        cards = {i: {"--url": f"http://{self.addresses[i]}", "--peer-address": self.addresses[7 + i]} for i in range(7)}
+        hold_ceremony(self.run, exchange, cards, terms)
 
     def start_operators(self) -> None:
         """Each lets a gateway upload with the tokens in `tokens.toml`."""

@@ -7,13 +7,13 @@ from datetime import UTC, datetime
 
 import pytest
 from bridge import Board, Outside, provision
+from programs import PATIENCE_S
 from town import Town
 from world import M4
 
 INTERVAL_S = 4
 # A total needs 50 meters. The others run on Linux, and each uses 1 Wh in an interval.
 OTHERS = 49
-PATIENCE_S = 300
 
 
 class Home(Outside):

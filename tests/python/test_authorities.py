@@ -8,11 +8,11 @@ from pathlib import Path
 from threading import Thread
 
 import pytest
-from conftest import GRIDSUM
 from gridsum import Client, Unavailable
 from gridsum.authorities import Authorities
 from gridsum.epochs import Epochs, Handover
 from gridsum.hashing import digest
+from programs import GRIDSUM
 from support import Cabal, set_clock, vector
 
 

@@ -22,7 +22,7 @@ import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn
 
 HERE = Path(__file__).resolve().parent
 BIN = Path(os.environ.get("BIN", "target/release")).resolve()
@@ -32,9 +32,10 @@ GATEWAY_PORT = 7300
 DISTRICT = "Harbour"
 
 # wire.py, which alone knows the bytes of reports and datagrams, belongs to the check of the promises.
-sys.path.append(str(HERE.parent / "promises"))
+sys.path += [str(HERE.parent / "promises"), str(HERE.parent)]
 
-Found = TypeVar("Found")
+from programs import Card, Found, attempt, hold_ceremony, within  # noqa: E402
+
 Process = subprocess.Popen[bytes]
 _environment = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
 _environment |= {"NO_COLOR": "1", "GRIDSUM_NODE_THREADS": "1"}
@@ -90,9 +91,7 @@ def _words(line: str) -> list[str]:
 
 
 def run(line: str, must: bool = True, **env: str) -> subprocess.CompletedProcess[str]:
-    done = subprocess.run(
-        _words(line), env=_environment | env, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=300
-    )
+    done = attempt(*_words(line), env=_environment | env, stdin=subprocess.DEVNULL)
     assert done.returncode == 0 or not must, (line, done.stdout, done.stderr)
     return done
 
@@ -109,16 +108,6 @@ def start(name: str, line: str, **env: str) -> Process:
 
 def log(name: str) -> str:
     return (WORK / "logs" / name).read_text()
-
-
-def within(seconds: float, look: Callable[[], Found]) -> Found | None:
-    """The first true answer of `look`, or None if there is none in that time."""
-    deadline = time.monotonic() + seconds
-    while time.monotonic() < deadline:
-        if found := look():
-            return found
-        time.sleep(0.05)
-    return None
 
 
 def until(what: str, look: Callable[[], Found | None], seconds: float = 60) -> Found:
@@ -243,7 +232,7 @@ def by_ceremony(
     cutoff_s: int,
     lead_s: int,
     terms: str = "",
-    cards: Mapping[int, dict[str, str]] | None = None,
+    cards: Mapping[int, Card] | None = None,
 ) -> Committee:
     """Seven operators, made with the public commands. Interval 0 closes `lead_s` after the ceremony begins.
 
@@ -253,29 +242,24 @@ def by_ceremony(
     rows = [run(f"gridsum-meter init --dir meter{m} --meter {m} --district {DISTRICT}") for m in range(1, meters + 1)]
     Path("meters.csv").write_text("".join(row.stdout for row in rows))
     first_close = int(time.time()) + lead_s
-    for o in ALL:
-        card = {
-            "--name": f"Operator{o}",
-            "--url": f"http://127.0.0.1:{port(o)}",
-            "--peer-address": f"127.0.0.1:{peer_port(o)}",
-            "--upload-url": f"http://127.0.0.1:{upload_port(o)}",
-        } | (cards or {}).get(o, {})
-        run(f"gridsum ceremony card --exchange epoch0 --dir operator{o} {' '.join(map(' '.join, card.items()))}")
+    all_cards = {o: _usual_card(o) | (cards or {}).get(o, {}) for o in ALL}
     first = datetime.datetime.fromtimestamp(first_close, datetime.UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
     terms += (
         f" --meters meters.csv --first-close {first} --allow-off-grid --interval {interval_s}s --cutoff {cutoff_s}s"
     )
-    plan = run(f"gridsum ceremony plan --exchange epoch0 --utility-key utility.key {terms} --json").stdout
-    fingerprint = json.JSONDecoder().raw_decode(plan)[0]["fingerprint"]
-    for step in (f"contribute --fingerprint {fingerprint} --register meters.csv", "sign", "finish --no-anchor"):
-        for o in ALL:
-            run(f"gridsum ceremony {step} --exchange epoch0 --dir operator{o}")
+    hold_ceremony(lambda line: run(line).stdout, "epoch0", all_cards, terms)
     run("gridsum ceremony finish --exchange epoch0")
     for o in ALL:
         with open(f"operator{o}/node.toml", "a") as settings:
             settings.write(run(f"gridsum token gateway --may-upload --out token{o}").stdout)
     Path("tokens.toml").write_text("".join(f'{o} = "{token(o)}"\n' for o in ALL))
     return Committee(ALL, "epoch0/committee.toml", first_close, interval_s, cutoff_s)
+
+
+def _usual_card(o: int) -> Card:
+    here = "127.0.0.1"
+    urls = {"--url": f"http://{here}:{port(o)}", "--upload-url": f"http://{here}:{upload_port(o)}"}
+    return urls | {"--peer-address": f"{here}:{peer_port(o)}"}
 
 
 def token(operator: int) -> str:
