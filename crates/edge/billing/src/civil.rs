@@ -3,7 +3,7 @@
 use gridsum_protocol::Interval;
 use gridsum_protocol::billing::{Calendar, Stay};
 use gridsum_protocol::row::utc;
-use jiff::civil::{Date, Time};
+use jiff::civil::Date;
 use jiff::{ToSpan, ZonedDateTime};
 use std::ops::RangeInclusive;
 
@@ -23,12 +23,4 @@ pub fn dates(calendar: &Calendar, stay: Stay) -> Result<RangeInclusive<Date>, ji
 /// The whole period as a stay.
 pub fn whole(calendar: &Calendar) -> Stay {
     Stay { from_day: 0, until_day: calendar.days.len().try_into().unwrap_or(u8::MAX) }
-}
-
-/// Whether every day starts at midnight in the calendar's time zone. A meter cannot tell, so operators do.
-pub fn has_true_midnights(calendar: &Calendar) -> bool {
-    let is_midnight = |moment: ZonedDateTime| {
-        moment.time() == Time::MIN || moment.start_of_day().is_ok_and(|s| s == moment)
-    };
-    (0..=calendar.days.len()).all(|day| start(calendar, calendar.midnight(day)).is_ok_and(is_midnight))
 }

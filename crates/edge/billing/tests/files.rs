@@ -19,6 +19,12 @@ const FLAT: &str = "[[band]]\nname = 'flat'\n";
 const DAY_AND_NIGHT: &str = "[[band]]\nname = 'night'\nhours = '22:00-07:00'\n[[band]]\nname = 'day'\n";
 const SPOT: &str = "[spot]\nbands = 4\n";
 
+fn has_true_midnights(calendar: &Calendar) -> bool {
+    let mut starts =
+        (0..=calendar.days.len()).map(|day| civil::start(calendar, calendar.midnight(day)).unwrap());
+    starts.all(|start| start.start_of_day().unwrap() == start)
+}
+
 fn compiled(interval_ms: u64, text: &str, prices: &str) -> Result<Compiled, String> {
     period(0, interval_ms, text, prices)
 }
@@ -63,8 +69,8 @@ fn days_follow_the_time_zone_through_both_changes_of_the_clocks() {
         civil::start(&spring, first_of_day).unwrap().strftime("%F %R").to_string(),
         "2027-03-28 07:00"
     );
-    assert!(civil::has_true_midnights(&spring));
-    assert!(!civil::has_true_midnights(&Calendar { days: vec![96; 7], ..spring }));
+    assert!(has_true_midnights(&spring));
+    assert!(!has_true_midnights(&Calendar { days: vec![96; 7], ..spring }));
 
     let october = WEEK.replace("03-22", "10-01").replace("03-28", "10-31") + FLAT;
     let autumn = compiled(900_000, &october, "").unwrap().calendar;
@@ -263,7 +269,7 @@ fn short_intervals_get_the_bands_of_their_quarter_hours() {
             let expected = quarters.calendar.bands.iter().flat_map(|band| vec![Some(band); block]);
             assert!(calendar.period().map(|it| calendar.band(it)).eq(expected));
             assert_eq!((calendar.band(calendar.period().end), &mean_prices), (None, &quarters.mean_prices));
-            assert!(calendar.fits_a_meter() && civil::has_true_midnights(&calendar));
+            assert!(calendar.fits_a_meter() && has_true_midnights(&calendar));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Real sockets, on loopback.
 #![allow(clippy::unwrap_used)]
 
-use gridsum_os::udp::{DATAGRAM_BYTES_MAX, Peer, Receiver, Sender, Socket, Waker};
+use gridsum_os::udp::{DATAGRAM_BYTES_MAX, Peer, Receiver, Sender, Socket};
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -121,13 +121,6 @@ fn each_socket_that_shares_a_port_gets_some_of_its_senders() {
         socket.wait(Duration::from_secs(60));
         assert!(Receiver::new(socket).read().unwrap().count() > 0);
     }
-}
-
-#[test]
-fn a_waker_ends_a_wait() {
-    let waker = Waker::new().unwrap();
-    waker.wake();
-    bind("127.0.0.1:0").wait_or_wake(&waker, Duration::MAX);
 }
 
 #[test]

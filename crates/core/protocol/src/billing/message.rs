@@ -137,8 +137,6 @@ pub mod batch {
     pub const REQUESTS_MAX: usize = 1024;
     /// The longest list of requests.
     pub const REQUEST_BYTES_MAX: usize = 5 + REQUESTS_MAX * (1 + Sealed::BYTES);
-    /// The longest list of responses.
-    pub const RESPONSE_BYTES_MAX: usize = 5 + REQUESTS_MAX * (6 + super::PIECE_BYTES);
 
     /// Writes a list of requests, or of responses.
     pub fn encode<T: borsh::BorshSerialize>(items: &[T]) -> Vec<u8> {

@@ -2,7 +2,7 @@
 
 use super::store::{self, StoreError};
 use super::{HomeError, Records};
-use crate::{Config, Dealer, Meter, MeterSecret, Recipient};
+use crate::{Config, Meter, MeterSecret};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::{Class, Enrolment};
@@ -59,11 +59,6 @@ impl Identity {
     /// What the utility puts in the roster.
     pub fn enrolment(&self) -> Enrolment {
         self.secret.enrolment(self.meter, self.class)
-    }
-
-    /// Prepares this meter to report to a committee.
-    pub fn dealer(&self, recipient: &Recipient) -> Dealer {
-        Dealer::new(self.meter, self.class, self.secret.clone(), recipient)
     }
 }
 

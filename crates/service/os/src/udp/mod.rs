@@ -11,7 +11,7 @@ mod socket;
 pub use listen::listen;
 pub use receiver::{Batch, Datagram, Receiver};
 pub use sender::Sender;
-pub use socket::{Instruction, Socket, Waker};
+pub use socket::{Instruction, Socket};
 
 use std::net::{IpAddr, SocketAddr};
 

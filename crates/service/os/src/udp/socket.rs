@@ -7,7 +7,6 @@ use nix::{getsockopt_impl, libc, sockopt_impl};
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -124,12 +123,6 @@ impl Socket {
         wait(&mut [self, other].map(|it| PollFd::new(it.as_fd(), PollFlags::POLLIN)), timeout);
     }
 
-    /// The same, but another thread can end the wait.
-    pub fn wait_or_wake(&self, waker: &Waker, timeout: Duration) {
-        wait(&mut [self.as_fd(), waker.hears.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN)), timeout);
-        while waker.hears.recv(&mut [0]).is_ok() {}
-    }
-
     /// How many datagrams the kernel has dropped on this socket, mostly for want of room.
     ///
     /// `SO_RXQ_OVFL` reports a loss only with the next datagram that gets in, and to read `/proc/net/udp` takes a millisecond.
@@ -141,29 +134,6 @@ impl Socket {
 impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
-    }
-}
-
-/// Ends one thread's [`Socket::wait_or_wake`]: the current one, or else the next.
-#[derive(Debug)]
-pub struct Waker {
-    calls: UnixDatagram,
-    hears: UnixDatagram,
-}
-
-impl Waker {
-    /// A waker that has not been woken.
-    pub fn new() -> io::Result<Self> {
-        let (calls, hears) = UnixDatagram::pair()?;
-        calls.set_nonblocking(true)?;
-        hears.set_nonblocking(true)?;
-        Ok(Self { calls, hears })
-    }
-
-    /// Ends the wait. It never blocks.
-    pub fn wake(&self) {
-        // It fails only when earlier calls are still to be heard.
-        let _ = self.calls.send(&[0]);
     }
 }
 

@@ -156,11 +156,6 @@ impl Testbed {
         let _ = self.orders.as_ref().map(|orders| orders.send(faults));
     }
 
-    /// The faults in force.
-    pub fn active(&self) -> Vec<Fault> {
-        self.active.borrow().clone()
-    }
-
     /// Returns only if something has gone wrong, such as a node exiting by itself. [`Self::stop`] says what.
     pub async fn failed(&self) {
         let mut active = self.active.clone();
