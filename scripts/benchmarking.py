@@ -11,6 +11,10 @@ from contextlib import ExitStack
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+# The benchmarks start their programs as the tests do.
+sys.path.append(str(ROOT / "tests"))
+
+from programs import started  # noqa: E402
 
 
 def modules(folder: str) -> list[str]:
@@ -54,16 +58,14 @@ class Processes(ExitStack):
     def __init__(self, folder: Path) -> None:
         super().__init__()
         self.folder = folder
-        self.named: dict[str, subprocess.Popen[bytes]] = {}
+        self.named: dict[str, subprocess.Popen[str]] = {}
 
-    def start(self, name: str, *command: object) -> subprocess.Popen[bytes]:
+    def start(self, name: str, *command: object) -> subprocess.Popen[str]:
         with (self.folder / f"{name}.out").open("w") as out, (self.folder / f"{name}.log").open("a") as log:
-            process = self.enter_context(subprocess.Popen(list(map(str, command)), stdout=out, stderr=log))
-        self.callback(process.kill)
-        self.named[name] = process
-        return process
+            self.named[name] = self.enter_context(started(*map(str, command), stdout=out, stderr=log))
+        return self.named[name]
 
-    def start_node(self, home: Path, *command: object) -> subprocess.Popen[bytes]:
+    def start_node(self, home: Path, *command: object) -> subprocess.Popen[str]:
         """Starts the node that `gridsum-lab lab prepare` has put in a folder, under that folder's name."""
         return self.start(
             home.name, "env", f"RUNTIME_DIRECTORY={home / 'run'}", *command, "--config", home / "node.toml"

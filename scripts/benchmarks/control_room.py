@@ -8,7 +8,6 @@ import argparse
 import json
 import os
 import shutil
-import socket
 import statistics
 import subprocess
 import tempfile
@@ -23,6 +22,8 @@ from typing import IO
 
 import requests
 from playwright.sync_api import sync_playwright
+from ports import reserve_port
+from programs import started
 from pymodbus.client import ModbusTcpClient
 
 BIN = Path(os.environ.get("BIN", Path(__file__).parents[2] / "target/release")).resolve()
@@ -42,8 +43,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder, chdir(folder), ExitStack() as stack:
 
         def start(*command: str | Path) -> IO[str]:
-            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
-            stack.callback(stack.enter_context(process).kill)
+            process = stack.enter_context(started(*command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
             assert process.stdout
             return process.stdout
 
@@ -58,7 +58,7 @@ def main() -> None:
 def time_feed(start: Start, names: list[str], runs: int) -> dict[str, list[float]]:
     """From the cutoff, at which the totals are made and signed, until a client has the last district's figure."""
     schedule = tomllib.loads(Path("committee.toml").read_text())["terms"]["schedule"]
-    broker, modbus, metrics = free_port(), free_port(), free_port()
+    broker, modbus, metrics = reserve_port(), reserve_port(), reserve_port()
     Path("broker.conf").write_text(f"listener {broker} 127.0.0.1\nallow_anonymous true\n")
     start("/usr/sbin/mosquitto", "-c", "broker.conf")
     feed = [str(BIN / "gridsum"), "feed", *TRUST, "--points=points.csv"]
@@ -95,7 +95,7 @@ def time_feed(start: Start, names: list[str], runs: int) -> dict[str, list[float
 
 
 def time_page(start: Start, names: list[str], runs: int) -> dict[str, list[float]]:
-    port = free_port()
+    port = reserve_port()
     subprocess.run([BIN / "gridsum", "page", *TRUST, "--out=page"], check=True)
     if source := os.environ.get("PAGE"):
         shutil.copytree(source, "page", dirs_exist_ok=True)
@@ -118,8 +118,3 @@ def time_page(start: Start, names: list[str], runs: int) -> dict[str, list[float
             # The made-up history that the page has asked for is still being signed.
             time.sleep(len(names) / 4000)
     return times
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return int(server.getsockname()[1])

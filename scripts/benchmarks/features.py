@@ -29,6 +29,7 @@ import gridsum
 import pandas as pd
 import requests
 from playwright.sync_api import sync_playwright
+from programs import started
 
 BIN = Path(os.environ.get("BIN", Path(__file__).parents[2] / "target/release")).resolve()
 OPERATORS = range(4)
@@ -169,9 +170,7 @@ def read_everywhere(case: str, url: str, query: dict[str, str]) -> int:
 def time_page(name: str, first_day: str, last_day: str, month_wh: int) -> None:
     command("page", "page --areas areas.csv --out page")
     server = ["python3", "-m", "http.server", "-b", "127.0.0.1", "-p", "HTTP/1.1", "-d", "page", "8500"]
-    cleanup.callback(
-        cleanup.enter_context(subprocess.Popen(server, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)).kill
-    )
+    cleanup.enter_context(started(*server, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
     eventually(lambda: requests.get("http://127.0.0.1:8500", timeout=5).ok)
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
@@ -246,10 +245,8 @@ def start(name: str, words: str, *more: str) -> subprocess.Popen[str]:
     program, *options = words.split()
     env = os.environ | {"RUNTIME_DIRECTORY": str(Path.cwd() / "run" / name)}
     with open(f"{name}.out", "w") as out, open(f"{name}.log", "w") as log:
-        line = [str(BIN / program), *options, *more]
-        process = subprocess.Popen(line, stdin=subprocess.PIPE, stdout=out, stderr=log, text=True, env=env)
-    cleanup.callback(cleanup.enter_context(process).kill)
-    return process
+        streams = {"stdin": subprocess.PIPE, "stdout": out, "stderr": log}
+        return cleanup.enter_context(started(BIN / program, *options, *more, env=env, **streams))
 
 
 def finish(
