@@ -98,12 +98,16 @@ impl Utility {
     }
 
     /// Succeeds once the office has the calendar, the meters, every total and all that is in its journal.
+    ///
+    /// It must also know that no amendment of the week is missing, since until then it tells meters to wait.
     pub async fn caught_up(&self) -> Result<Store> {
         let store = Store::open(&self.folder.join(DATABASE).to_string_lossy()).await?;
         let progress = store.progress().await?.pop();
         let is_whole =
             progress.as_ref().is_some_and(|it| it.meters > 0 && it.stored_intervals == it.intervals);
         ensure!(is_whole, "the office has only {progress:?}");
+        let (known, end) = (store.roster_known_until().await?, self.calendar.calendar.period().end);
+        ensure!(known >= end, "the office knows the roster only until interval {known}");
         store.check_journal().await?;
         Ok(store)
     }
