@@ -228,6 +228,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [A cheap lab](a-cheap-lab.md): reports from tables, receipts verified in bulk, and a node's pads in lanes.
 - [Three scripts](three-scripts.md): where the sixteen benchmarks and loads went, and two models that stay.
 - [Merging crates](merging-crates.md): from 39 to 32, one launcher of processes, and why the tests did not shrink.
+- [Trimming the code](trimming-the-code.md): how little was dead or written twice, one launcher in Python, and what the cap would cost.
 - [Attacking the lean node](attacking-the-lean-node.md): 18 runs with liars, wrong clues and an upgrade in an open interval.
 - [Liars](liars.md): six attacks that worked.
 - [The simulator](simulator.md): six bugs that it found.

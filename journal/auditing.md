@@ -26,7 +26,7 @@ minutes, and an auditor whose own link fails the trial is back at the floor. [Th
 
 ## Cost
 
-100,000 meters from a bundle in memory (`crates/edge/audit/tests/audit/cost.rs`). Dev profile, three runs each, on a shared
+100,000 meters from a bundle in memory (`crates/edge/audit/tests/audit/cost.rs`, now in [a patch](../experiments/retired-measurements.patch)). Dev profile, three runs each, on a shared
 32-core machine at a load of 11 to 21. The one-thread times were printed in whole seconds.
 
 | signatures in a batch | 1 thread | 8 threads |

@@ -72,7 +72,7 @@ The office has a key of its own, named in the calendar. It is online all the tim
 The ceremony uses HPKE, but that would bring a meter X25519, SHA-256 and HKDF. ECIES over the group and the hash that it has needs only ChaCha20-Poly1305 besides. The one-time key is derived from the
 meter's secret and the message, so a statement is the same bytes after a reboot with no random source and nothing more stored.
 
-`cargo run -p gridsum-billing --example statement_costs`, the better of two runs on a loaded machine:
+`cargo run -p gridsum-billing --example statement_costs`, now in [a patch](../experiments/retired-measurements.patch), the better of two runs on a loaded machine:
 
 | the office's work for one meter | µs | two million on 8 cores, by arithmetic |
 |---|--:|--:|

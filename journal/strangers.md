@@ -61,7 +61,7 @@ We did not find out when the honest reader's longest wait falls, or why.
 
 ## What fairness costs
 
-`crates/service/http/tests/cost.rs`, in CPU for each small request on one connection. Three runs on the same busy machine.
+`crates/service/http/tests/cost.rs`, now in [a patch](../experiments/retired-measurements.patch), in CPU for each small request on one connection. Three runs on the same busy machine.
 
 | server | µs |
 |---|--:|

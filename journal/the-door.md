@@ -8,7 +8,7 @@ each request.
 
 ## What it costs
 
-`crates/service/http/tests/cost.rs` sends 100,000 requests of 701 bytes over one HTTP/2 connection to a handler that does
+`crates/service/http/tests/cost.rs`, now in [a patch](../experiments/retired-measurements.patch), sends 100,000 requests of 701 bytes over one HTTP/2 connection to a handler that does
 nothing, and takes the CPU time of the server's one thread. Three runs, with dependencies optimised and our own code at
 level 1, while the 32-core machine's load rose to 160:
 

@@ -970,4 +970,5 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [tests-guess-ports](bug-tests-guess-ports.md): a test gives its programs a port that something else has.
 - [unpublished-pages-nobody](bug-unpublished-pages-nobody.md): a node that could publish nothing said that it was ready.
 - [vector-lacks-observe](bug-vector-lacks-observe.md): three vectors ended an observation that the specification keeps open.
+- [week-asks-too-soon](bug-week-asks-too-soon.md): on a busy machine, the demo's week could end without its statements.
 - [worker-inherits-from-itself](bug-worker-inherits-from-itself.md): a further worker on its own machine would not start.
