@@ -2,7 +2,7 @@
 
 **Current.**
 
-Rust and Python outside `experiments/` were 264,992 lines at 968bdc65, and may be 256,595. **A search for what could go, with no loss to users or to the tests, found 241 of those 8,397 lines.** Of these, 171 only moved to a patch.
+Rust and Python outside `experiments/` were 264,992 lines at 968bdc65, and may be 256,595. **A search for what could go, with no loss to users or to the tests, found 246 of those 8,397 lines.** Of these, 171 only moved to a patch.
 
 We had guessed that the redesigns (custody, the single sender, the scheduler, the lean verifier and the cheap lab) had left their predecessors behind. They had not. Since cc2582cd no file has grown by more than 450 lines, and the growth is features and their tests.
 
@@ -10,7 +10,7 @@ We had guessed that the redesigns (custody, the single sender, the scheduler, th
 
 | | lines |
 |---|--:|
-| The UDP socket's `Waker`, with a test that only called it; one method each of the meter, the fixtures and the lab; a constant of billing; and a check of midnights, now in the tests that alone used it | 56 |
+| The UDP socket's `Waker`, with a test that only called it; one method each of the meter, the ceremony, the fixtures and the lab; a constant of billing; and a check of midnights, now in the tests that alone used it | 61 |
 | Three measurements that only the journal cites: a request's cost to the HTTP server, a statement's to the office, and an audit's. [A patch](../experiments/retired-measurements.patch) brings them back. | 171 |
 | The Python tests' and benchmarks' own ways to start programs | 14 |
 
@@ -19,7 +19,7 @@ We had guessed that the redesigns (custody, the single sender, the scheduler, th
 | search | what it found |
 |---|---|
 | Public names that occur once | Nothing, since names such as `report` and `active` have many owners. |
-| The compiler's uses: in a copy, each of 7,324 public functions, constants and fields got a `#[deprecated]` with a number, and `cargo check --all-targets` listed each use | 14 with no use. Nine of those serve macros, C or the firmware, and one is a flag that names the default. About 60 serve only tests or the firmware. It takes a few minutes, and is the search to repeat. |
+| The compiler's uses: in a copy, each of 7,324 public functions, constants and fields got a `#[deprecated]` with a number, and `cargo check --all-targets` listed each use | 14 with no use. Eight of those serve macros, C or the firmware, and one is a flag that names the default. About 60 serve only tests or the firmware. It takes a few minutes, and is the search to repeat. |
 | Variants of enums, and Python names, that occur once | Only those that `#[from]`, a decorator or a library reaches. |
 | Options of the lab and the scripts that nothing else names | 19. Each is a setting in a `--help`, such as the demo's `--crash` and `--lie`. |
 | Runs of eight equal lines, or lines of one shape | 123 pairs. The largest are in `experiments/`, and most others are derives, lists of fields or a trait's signatures. |

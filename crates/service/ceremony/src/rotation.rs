@@ -170,9 +170,4 @@ impl RotationFile {
             Self::Signature => "signature",
         }
     }
-
-    /// The file with this name.
-    pub fn named(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|file| file.name() == name)
-    }
 }
