@@ -53,4 +53,4 @@ These keep their own:
 
 ## The patches
 
-Each of the 25 patches in `experiments/` now begins with the commit that it applies to, and `git apply --check` took each there. Sixteen had given no hash of such a commit. `relay-once.patch` applied to no commit of main that we tried, so the context of two hunks was renewed. The check does not show that a patch builds.
+Each of the 27 patches in `experiments/` now begins with the commit that it applies to, and `git apply --check` took each there. Sixteen had given no hash of such a commit. `relay-once.patch` applied to no commit of main that we tried, so the context of two hunks was renewed. The check does not show that a patch builds.
