@@ -137,7 +137,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Stays: how `submit` follows a handover on a tight link](stays.md).
 - [The time by which a gateway checks certificates](time-for-certificates.md).
 - [Copies on a mesh](copies-on-a-mesh.md): who gets the last room, and why custody lost there.
-- [Full cells](full-cells.md): a cell with room for little but parcels. [Its quiet time](a-cells-quiet-time.md): the time, receipts and a handover in 844 bytes.
+- [Full cells](full-cells.md): a cell with room for little but parcels. [Its quiet time](a-cells-quiet-time.md): the time, receipts and a handover in 844 bytes. [Bunching](bunching.md): fewer bytes, and moments that settle.
 - [Mailboxes](mailboxes.md): a head-end carries everything, and how often it must poll.
 - [One sender](one-sender.md): every datagram of a meter leaves from one budget.
 

@@ -1,6 +1,6 @@
 # A cell with room for little but parcels
 
-**Current.**
+**Current,** but for the bytes and timers that [bunching](bunching.md) has changed since.
 
 ## The problem
 

@@ -189,9 +189,10 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 - [burst-on-full-cell](bug-burst-on-full-cell.md): a burst on a full link loses readings if its gateway is cut off.
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md): a stranger can put off the end of admission at a node that lacks pads.
-- [full-cell-loses-to-bunching](bug-full-cell-loses-to-bunching.md): a cell with room for little but parcels loses some of them in each interval.
+- [full-cell-loses-to-bunching](bug-full-cell-loses-to-bunching.md): a small cell with room for little but parcels loses some until its meters have settled.
 - [held-meter-gives-way](bug-held-meter-gives-way.md): on a full link, two liars can keep a meter from asking anyone else.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md): datagrams that outgrow a paused node's socket are lost.
+- [lost-receipt-waits-on-full-cell](bug-lost-receipt-waits-on-full-cell.md): on a full cell, a meter whose receipt is lost can wait over a quarter of an hour for it.
 - [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
 - [mesh-without-quiet-time](bug-mesh-without-quiet-time.md): a full mesh whose timetable has no quiet time loses readings to a rotation.
 - [unmarked-late-upload](bug-unmarked-late-upload.md): a node that stood still counts a late upload that does not say so.

@@ -2,6 +2,7 @@
 
 **A limit.** On a thin link, a meter whose only route is a gateway loses its reading if the gateway reaches no operator and then loses both its memory and its file of parcels, when the link has no room to carry them again. The meter is told `late`. Give a mesh's gateway a disk that lasts.
 A forger who overhears a meter can do the same if its parcel and its checks are all lost. On a link that has under 580 bytes a meter, which is less than `gridsum mesh` plans, there is no check.
+There [an empty acknowledgement counts as a deferral](../bunching.md#fewer-bytes), even from a gateway that would have said to poll in 4 s, or from a CoAP proxy.
 
 **Found by** a reading of [an earlier fix](bug-deferral-is-not-authenticated.md). This is what [the gateway's file](bug-cut-off-gateway-dies-with-parcels.md) does not cure.
 

@@ -1,15 +1,14 @@
-# A cell with room for little but parcels loses some of them in each interval
+# A small cell with room for little but parcels loses some until its meters have settled
 
-**Open.** With 37.5 kbit/s for each 1,000 meters and a cutoff of 110 s, an interval can lose more than the 0.5% that is allowed. A cell of 500 meters loses more than one of 1,000. Give a cell 50 kbit/s for each 1,000 meters, which loses none, or what `gridsum mesh` asks for.
+**Open.** With 37.5 kbit/s for each 1,000 meters and a cutoff of 110 s, a cell of 500 meters loses more than 0.5% in one interval of four, and up to 3.5%. That holds while its meters' moments are a fresh draw, as after they have all booted, and ends within a few intervals. A cell of 1,000 is over 0.5% in about one such interval of 60.
+Give a cell 50 kbit/s for each 1,000 meters, which loses none, or what `gridsum mesh` asks for.
 
-**Found by** real processes, once [the quiet time](../a-cells-quiet-time.md#on-real-processes) was mended and no meter asked for the time in the window.
+**Found by** real processes, once [the quiet time](../a-cells-quiet-time.md#on-real-processes) was mended. Cells of 1,000 then lost up to 3.0%, and those of 500 up to 5.8%.
 
-**Cause.** Parcels and deferrals need 97% of the window. Meters' moments are random, and bunch by more than a queue of 2 s holds. Each datagram that it drops costs a probe and its answer, a quarter of a parcel. A capture showed 25 to 50 probes in every 10 s of a bad window, and the last meters to send then have no room.
+**Cause.** Parcels and their answers need 94% of the window. Random moments bunch by more than a queue of 2 s holds. The link then idles at times, and each datagram that it drops costs a probe and its answer.
 
-The gateway's model, with no upkeep at all, loses 0 to 12 of 1,040 on ten seeds, with a mean of 0.28%. Of 480 it loses 0 to 24, with a mean of 2.3%.
+**Fixed in part,** by 14 bytes less for each reading, better timers, and a new moment for a meter that has collided. [The entry on bunching](../bunching.md) has each attempt with its figures.
 
-**Tried.** [The stretch and the timeouts](../full-cells.md) were tuned. The gateway also pushed up to 30 receipts into gaps in the first seconds, which filled the queue early. It now sends none before the cutoff on such a link. Real processes on busy cores then still lost up to 3.0% of 1,000, and 5.8% of 500.
+**No fix is left to try within wire format 4.** Moments from the meter's number help only where numbers run consecutively. Shorter tickets in a parcel would save 30 bytes, and [were measured](../bunching.md#fewer-bytes), but need a new format. So would keeping a moment through a boot.
 
-**A fix to try.** Fewer bytes: a deferral of 36, or a parcel without CoAP's options, would add half to the slack. Moments that are handed out evenly, and not drawn, would end the bunching.
-
-**Test.** `and_a_cell_of_half_the_size_loses_no_more_than_that_in_any_interval` is expected to fail.
+**Tests.** `and_a_cell_of_half_the_size_loses_no_more_than_that_in_any_interval` draws fresh moments, and is expected to fail. `and_no_more_than_that_in_any_interval` has the cell of 1,040, and `a_cell_of_half_the_size_settles_on_moments_that_lose_one_reading_in_200_at_most` the later intervals.

@@ -10,6 +10,6 @@
 
 **Tests.** `a_full_cell_that_meets_a_handover_all_at_once_loses_one_reading_in_200_at_most_and_gets_its_receipts`, `a_receipt_that_waits_gives_way_to_its_meters_next`.
 
-**Left.** On real processes 2% had no answer 300 s after the last cutoff, nearly all from the last two intervals. No run has shown that the slowest receipt keeps its promise there.
+**Left.** On real processes 2% had no answer 300 s after the last cutoff, nearly all from the last two intervals. [The slowest receipts still miss their promise.](bug-lost-receipt-waits-on-full-cell.md)
 
 **Cost.** A receipt that is lost takes one more round trip, and 120 bytes.

@@ -136,6 +136,12 @@ pub fn message_id(datagram: &[u8]) -> Option<u16> {
     Some(u16::from_be_bytes(*datagram.get(2..)?.first_chunk()?))
 }
 
+/// The same, if the message is an empty acknowledgement. That has no token.
+pub fn acknowledged_id(datagram: &[u8]) -> Option<u16> {
+    let &[ACKNOWLEDGEMENT, 0, high, low] = datagram else { return None };
+    Some(u16::from_be_bytes([high, low]))
+}
+
 /// How many responses to the same request a [`Caller`] has been sent before this one.
 pub fn earlier_responses(response: &[u8]) -> u8 {
     match token(response).and_then(|token| response.get(4 + token.len()..)) {
@@ -266,9 +272,10 @@ impl Caller {
         self.observes
     }
 
-    /// Whether a deferral is to have the operators' tags. A meter whose link has no room for them asks without confirmation.
+    /// Whether a deferral is to have the operators' tags. A meter whose link has no room for them does not observe, or asks
+    /// without confirmation.
     pub fn wants_tags(&self) -> bool {
-        self.confirmable
+        self.confirmable && self.observes
     }
 
     /// How many bytes it may still be sent.

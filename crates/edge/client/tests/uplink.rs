@@ -5,6 +5,7 @@
 use futures::FutureExt;
 use gridsum_client::uplink::{Settings, Transport, Uplink};
 use gridsum_fixtures::Memory;
+use gridsum_meter::exchange::SharedLink;
 use gridsum_meter::{Config, Dealer, Device, Event, Meter, MeterSecret, Recipient};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response};
@@ -33,9 +34,11 @@ enum Manner {
     Impersonated,
     /// Its port is closed.
     Closed,
+    /// A gateway on a full link, which acknowledges parcels.
+    Full,
 }
 
-use Manner::{Busy, Closed, Forging, Impersonated, Silent};
+use Manner::{Busy, Closed, Forging, Full, Impersonated, Silent};
 
 /// `connected_by` also checks that the report is not given up, whatever is forged.
 #[tokio::test]
@@ -87,6 +90,12 @@ async fn a_reading_that_waits_for_the_time_goes_to_http_as_a_report_does_whateve
             assert_eq!(trial.connected_by(elapsed_ms).await, expected, "{gateway:?}");
         }
     }
+}
+
+/// The meter polls for its receipt half a minute after the cutoff.
+#[tokio::test]
+async fn a_gateway_that_has_acknowledged_a_parcel_on_a_full_link_is_not_silent() {
+    assert_eq!(Trial::new([Silent; 7], Some(Full), 60_000).connected_by(100_000).await, [0u8; 0]);
 }
 
 #[tokio::test]
@@ -176,7 +185,8 @@ impl Trial {
         let committee = rehearsal.sign().unwrap().into();
         let (transport, access, patience) = (Transport::Auto, Default::default(), Duration::from_secs(180));
         let settings = Settings { gateways, direct: true, office: None, transport, access, patience };
-        let (uplink, mut memory) = (Uplink::new(settings).unwrap(), Memory::default());
+        let link = matches!(gateway, Some(Full)).then_some(SharedLink { kbit_s: 70, meters: 1_000 });
+        let (uplink, mut memory) = (Uplink::new(settings).unwrap().on_link(link), Memory::default());
         let config = Config::new(7, Class::Household, secret);
         Meter::format(&mut memory, &config, None).unwrap();
         let meter = Meter::open(memory, config, committee).unwrap();
@@ -265,11 +275,14 @@ impl Server {
             Request::Time { .. } if matches!(self.manner, Impersonated) => {
                 return vec![caller.respond(&Response::Times(Vec::new())).unwrap()];
             }
+            Request::Parcel(_) if matches!(self.manner, Full) => {
+                return Vec::from_iter({ caller }.defer(0, &[]));
+            }
             _ => return Vec::new(),
         };
         self.was_asked = true;
         match self.manner {
-            Silent | Closed => Vec::new(),
+            Silent | Closed | Full => Vec::new(),
             Busy => {
                 let (notice, wait_ms) = (Notice::Pending, 10_000);
                 let tag = self.key.notice_tag(&self.id, credential.counter, notice, wait_ms);

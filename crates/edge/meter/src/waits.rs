@@ -101,6 +101,11 @@ pub(crate) const FULL_QUEUE_MS: u32 = 2_048;
 pub(crate) const FULL_MARGIN_MS: u64 = 2_500;
 /// There, a request and its answer may each have a queue to pass.
 pub(crate) const FULL_TIMEOUT_MS: u64 = 6_000;
+/// But a meter that has heard nothing tries again this long before the cutoff, or after the shortest timeout.
+pub(crate) const FULL_LAST_TRY_MS: u64 = 2_000;
+pub(crate) const FULL_TIMEOUT_MS_MIN: u64 = 3_000;
+/// What a gateway's deferral adds to the time that it expects.
+pub(crate) const DEFERRAL_MARGIN_MS: u64 = 30_000;
 /// With less than this left to the cutoff, there is no time to ask whether the parcel has come before sending it again.
 pub(crate) const PROBE_LEFT_MS_MIN: u64 = 4_000;
 /// A deferral without tags is checked after this long at most.

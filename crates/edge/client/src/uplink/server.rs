@@ -150,7 +150,11 @@ impl Server {
 
     /// Notes that the device has believed a [`DeviceEvent::Answer`], which ends the silence on its query.
     pub fn answered(&mut self, datagram: &[u8]) {
-        if let Some(query) = self.queries.iter_mut().find(|it| coap::token(datagram) == Some(&it.token)) {
+        let query = match coap::acknowledged_id(datagram) {
+            Some(_) => self.queries.iter_mut().rfind(|it| matches!(it.request, Request::Parcel(_))),
+            None => self.queries.iter_mut().find(|it| coap::token(datagram) == Some(&it.token)),
+        };
+        if let Some(query) = query {
             query.answered();
             self.prefers_http = false;
         }
@@ -190,6 +194,9 @@ impl Server {
     }
 
     fn handle_datagram(&mut self, datagram: Vec<u8>) {
+        if coap::acknowledged_id(&datagram).is_some() {
+            return self.events.push_back(DeviceEvent::Answer(datagram));
+        }
         if let Some((token, response)) = coap::read_response(&datagram)
             && let Some(query) = self.queries.iter_mut().find(|query| query.token == token)
         {

@@ -104,6 +104,9 @@ impl<S: Storage> Device<S> {
             if is_in_time(&self.meter, now, transmission.interval())
                 && let Some(transmit) = transmission.poll_transmit(now, &self.network, &mut self.tokens)
             {
+                if transmission.has_collided() {
+                    self.meter.phase_shift = u32::from_le_bytes(self.tokens.draw());
+                }
                 return Ok(Some(transmit));
             }
         }

@@ -101,14 +101,15 @@ impl Transmission {
 
     pub fn handle(&mut self, now: UnixMs, datagram: &[u8]) -> Reception {
         let has = |token: &Token| coap::token(datagram).is_some_and(|it| it.starts_with(token));
-        let is_believed =
-            if let Some((_, exchange)) = self.via_gateway.iter_mut().find(|(token, _)| has(token)) {
-                exchange.handle(now, datagram)
-            } else if let Some((_, exchange)) = self.relayed.as_mut().filter(|(token, _)| has(token)) {
-                exchange.handle(now, datagram)
-            } else {
-                return Reception::Unasked;
-            };
+        let is_believed = if self.via_gateway.iter_mut().any(|(_, exchange)| exchange.handle(now, datagram)) {
+            true
+        } else if self.via_gateway.iter().any(|(token, _)| has(token)) {
+            false
+        } else if let Some((_, exchange)) = self.relayed.as_mut().filter(|(token, _)| has(token)) {
+            exchange.handle(now, datagram)
+        } else {
+            return Reception::Unasked;
+        };
         if is_believed { Reception::Believed } else { Reception::Doubted }
     }
 
@@ -143,6 +144,10 @@ impl Transmission {
         is_unopposed
             || operators().filter(|&it| it == Notice::Future).count()
                 >= self.committee.threshold().witnesses()
+    }
+
+    pub fn has_collided(&self) -> bool {
+        self.via_gateway.iter().any(|(_, it)| it.has_collided())
     }
 
     /// What the first gateway last said.

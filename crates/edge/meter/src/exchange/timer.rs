@@ -81,7 +81,7 @@ pub(super) struct Timer {
     /// The counter of the last request. Its low 16 bits are the CoAP message id.
     pub counter: u32,
     /// How many requests in a row have had no answer.
-    unanswered: u8,
+    pub unanswered: u8,
     /// The counter of the first of those.
     oldest_counter: u32,
     /// How often the server has asked for the report at once: see [`HURRIES_MAX`].

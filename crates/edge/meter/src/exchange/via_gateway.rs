@@ -7,10 +7,14 @@
 //! checks it with probes, as far as the link has room. To those the gateway's `missing` counts even if a forger has answered sooner.
 //!
 //! A link is *full* if it has room for every parcel, but not for its tags. Its meters do without those and without checks, and use all the time to the cutoff.
+//! They send a `POST`, whose empty acknowledgement stands for a deferral. That saves 14 bytes a reading.
 
 use super::timer::{ExchangeTimes, Timer, jitter, jitter_seed};
 use super::{SharedLink, Token};
-use crate::waits::{CHECK_MS_MAX, FULL_MARGIN_MS, FULL_TIMEOUT_MS, PROBE_LEFT_MS_MIN};
+use crate::waits::{
+    CHECK_MS_MAX, DEFERRAL_MARGIN_MS, FULL_LAST_TRY_MS, FULL_MARGIN_MS, FULL_TIMEOUT_MS, FULL_TIMEOUT_MS_MIN,
+    PROBE_LEFT_MS_MIN,
+};
 use alloc::vec::Vec;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::committee::Committee;
@@ -31,8 +35,8 @@ const DEFERRED_BYTES_MAX: u32 = 1_300;
 const PARCEL_BYTES: u32 = 444;
 /// A parcel and its deferral.
 const DEFERRED_READING_BYTES: u32 = 512;
-/// The same without tags.
-const BARE_READING_BYTES: u32 = 487;
+/// A parcel and its empty acknowledgement.
+const BARE_READING_BYTES: u32 = 473;
 /// With tags, and what losses add.
 const TAGGED_READING_BYTES: u32 = 580;
 /// A parcel, its deferral without tags, and one check.
@@ -94,14 +98,14 @@ impl ViaGateway {
     pub fn on_link(mut self, link: Option<SharedLink>) -> Self {
         self.times.link = link;
         if let Some(link) = link.filter(|_| self.is_full()) {
-            // The first quarter of the window stays as it is, so that a queue forms and the link never idles.
+            // The first half of the window stays as it is, so that a queue forms and the link never idles.
             let &Schedule { window_ms, cutoff_ms, .. } = self.committee.schedule();
             let span_ms = link.time_ms(DEFERRED_READING_BYTES).min(cutoff_ms.saturating_sub(FULL_MARGIN_MS));
             let into_ms = self.times.began.saturating_add(cutoff_ms).saturating_sub(self.times.cutoff);
             // Dividing `into_ms` would take a time that depends on the meter's own moment, and so on its secret.
-            let ratio = (span_ms.saturating_sub(window_ms) << 16) / (window_ms - window_ms / 4).max(1);
+            let ratio = (span_ms.saturating_sub(window_ms) << 16) / (window_ms - window_ms / 2).max(1);
             if into_ms < window_ms {
-                self.timer.due += (into_ms.saturating_sub(window_ms / 4) * ratio) >> 16;
+                self.timer.due += (into_ms.saturating_sub(window_ms / 2) * ratio) >> 16;
             }
         }
         self
@@ -114,7 +118,7 @@ impl ViaGateway {
     }
 
     /// The next datagram, if one is due. That is the parcel, or a short poll once the gateway has said that it has the
-    /// parcel. On a thin link, silence is followed by a probe. Each is a CoAP Observe request, so the gateway may send a notice first and the receipt later.
+    /// parcel. On a thin link, silence is followed by a probe. The gateway may send a notice first and the receipt later.
     pub fn poll_transmit(&mut self, now: UnixMs) -> Option<Vec<u8>> {
         self.poll_timeout().filter(|due| *due <= now)?;
         let (link, left_ms) = (self.thin_link(), self.times.cutoff.checked_sub(now));
@@ -146,9 +150,13 @@ impl ViaGateway {
             _ if is_probe => Request::parcel_probe(&self.parcel.digest()),
             _ => Request::parcel(&self.parcel),
         };
-        let request = coap::observe(self.timer.counter as u16, &self.token, payload);
-        // That tells the gateway to leave the tags out.
-        Some(if self.is_full() { coap::non_confirmable(request) } else { request })
+        let id = self.mask(self.timer.counter as u16);
+        // Both tell the gateway to leave the tags out.
+        Some(match (self.is_full(), left_ms) {
+            (true, Some(_)) => coap::request(id, &self.token, payload),
+            (true, None) => coap::non_confirmable(coap::observe(id, &self.token, payload)),
+            (false, _) => coap::observe(id, &self.token, payload),
+        })
     }
 
     /// When the next datagram is due, or `None` if there is an outcome.
@@ -162,10 +170,9 @@ impl ViaGateway {
     /// A hint is not authenticated, so it counts only if it has the message id of a request that is still unanswered.
     /// On a thin link the gateway's notifications count too, whose ids are the complement of their request's.
     pub fn handle(&mut self, now: UnixMs, datagram: &[u8]) -> bool {
-        let response = coap::read_response(datagram).filter(|(token, _)| *token == self.token);
-        match response.filter(|_| self.outcome.is_none()) {
-            Some((_, Response::Hint { notice, wait_ms })) => {
-                let (link, id) = (self.thin_link(), coap::message_id(datagram).unwrap_or(0));
+        match self.read(now, datagram).filter(|_| self.outcome.is_none()) {
+            Some(Response::Hint { notice, wait_ms }) => {
+                let (link, id) = (self.thin_link(), self.mask(coap::message_id(datagram).unwrap_or(0)));
                 let is_deferral = notice == Notice::Pending && wait_ms >= DEFERRAL_MS_MIN;
                 let is_asked = self.timer.request(id).or(link.and(self.timer.request(!id))).is_some();
                 // A refusal or an invitation to poll comes unasked, in place of the receipt that was deferred.
@@ -204,7 +211,7 @@ impl ViaGateway {
                 (self.notice, self.silent_polls, self.is_told_to_wait) = (Some(notice), 0, wait_ms > 0);
                 true
             }
-            Some((_, response)) => {
+            Some(response) => {
                 let receipt = response.into_receipt(self.committee.terms().epoch, (&self.parcel).into());
                 self.outcome = receipt.and_then(|it| it.verify(&self.committee).ok().zip(Some(it)));
                 self.outcome.is_some()
@@ -228,6 +235,29 @@ impl ViaGateway {
         self.notice.is_some_and(|notice| !notice.is_transient())
     }
 
+    /// Whether the last request followed a silence on a full link.
+    pub(crate) fn has_collided(&self) -> bool {
+        self.timer.unanswered > 1 && self.is_full()
+    }
+
+    /// An empty acknowledgement counts only for the last request, since a range of ids would be easy to hit.
+    fn read(&self, now: UnixMs, datagram: &[u8]) -> Option<Response> {
+        if coap::acknowledged_id(datagram) == Some(self.mask(self.timer.counter as u16)) && self.is_full() {
+            // Receipts leave after the cutoff, in the order of their parcels, and may take twice as long as those.
+            let (left_ms, cutoff_ms) =
+                (self.times.cutoff.saturating_sub(now), self.committee.schedule().cutoff_ms);
+            let wait_ms = left_ms + 2 * cutoff_ms.saturating_sub(left_ms) + DEFERRAL_MARGIN_MS;
+            // Those are nearly seconds, and take no division.
+            return Some(Response::deferral(wait_ms >> 10));
+        }
+        coap::read_response(datagram).filter(|(token, _)| *token == self.token).map(|it| it.1)
+    }
+
+    /// Turns a counter into a message id, and back. An empty acknowledgement has no token, so its id must be hard to guess.
+    fn mask(&self, id: u16) -> u16 {
+        id ^ u16::from_le_bytes([self.token[0], self.token[1]])
+    }
+
     fn is_vouched_for(&self, deferral: &[u8]) -> bool {
         let tags = coap::upload_tags(deferral, self.tags.len()).iter().zip(&self.tags);
         tags.filter(|(given, good)| given == good).count() >= self.committee.threshold().witnesses()
@@ -241,7 +271,8 @@ impl ViaGateway {
         let is_overloaded = left_ms.is_some() && !self.has_room(DEFERRED_READING_BYTES);
         let seed = jitter_seed(&self.parcel.id(), SERVER + 1) ^ self.timer.counter;
         if left_ms.is_some() && self.is_full() && self.has_room(BARE_READING_BYTES) {
-            return FULL_TIMEOUT_MS + jitter(span_ms / 3, seed);
+            let last_ms = span_ms.saturating_sub(FULL_LAST_TRY_MS).max(FULL_TIMEOUT_MS_MIN);
+            return last_ms.min(FULL_TIMEOUT_MS + jitter(span_ms / 2, seed));
         }
         let used_ms = if is_overloaded { span_ms.min(cutoff_ms / 8) } else { span_ms };
         span_ms - used_ms + used_ms / 8 + jitter(used_ms / 8 * 5, seed)

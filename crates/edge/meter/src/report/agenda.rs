@@ -64,12 +64,13 @@ impl<S: Storage> Meter<S> {
         if let Some(prepared) = self.store.storage.prepared(interval) {
             return prepared.first_sent_ms;
         }
-        let schedule = self.committee_at(interval).schedule();
+        let (schedule, phase) =
+            (self.committee_at(interval).schedule(), self.phase().wrapping_add(self.phase_shift));
         if cfg!(feature = "std") && self.config.has_repeats {
-            return schedule.halfway_send_time(interval, self.phase());
+            return schedule.halfway_send_time(interval, phase);
         }
         let last = self.recorder.last_reading().filter(|last| last.interval == interval);
-        schedule.send_time(interval, self.phase()).max(last.map_or(0, |last| last.held_until_ms))
+        schedule.send_time(interval, phase).max(last.map_or(0, |last| last.held_until_ms))
     }
 
     fn may_send(&self, now: UnixMs, reading: &OutboxEntry) -> bool {

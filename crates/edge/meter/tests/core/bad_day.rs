@@ -42,6 +42,8 @@ struct Case {
     /// Whether all meters begin at the first close, with a time of any age, and find an announcement. So the lab's do.
     begins_together: bool,
     last: Interval,
+    /// How long the play goes on beyond the next close.
+    further_ms: u64,
     seed: u64,
 }
 
@@ -59,6 +61,7 @@ const CELL: Case = Case {
     hands_over: true,
     begins_together: false,
     last: FIRST + 11,
+    further_ms: 0,
     seed: 0,
 };
 
@@ -127,8 +130,8 @@ fn play(case: Case) -> Outcome {
     let (mut free_us, mut receipts, mut bytes) = (0, VecDeque::<(usize, Interval, Vec<u8>)>::new(), [0; 2]);
     let (mut dealers, mut paced_us, mut pushed) = (BTreeMap::new(), 0, 0);
     let (mut parcels, mut sent, mut settled, mut settled_before) = (BTreeMap::new(), 0, 0, 0);
-    while let Some(Reverse((now, index, step))) = agenda.pop().filter(|it| it.0.0 < (last + 1) * INTERVAL_MS)
-    {
+    let end = (last + 1) * INTERVAL_MS + case.further_ms;
+    while let Some(Reverse((now, index, step))) = agenda.pop().filter(|it| it.0.0 < end) {
         if case.begins_together && now / INTERVAL_MS == FIRST && world.committee_chain.announced().is_none() {
             world.announce(FIRST);
         }
@@ -316,6 +319,23 @@ fn a_full_cell_that_meets_a_handover_all_at_once_loses_one_reading_in_200_at_mos
     let outcome = play(Case { meters: 1_000, begins_together: true, last: FIRST + 5, ..CELL });
     assert!(outcome.lost.iter().all(|&it| it <= 5) && outcome.upkeep <= 0.2, "{outcome:?}");
     assert!(outcome.unanswered <= 20, "{outcome:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost-receipt-waits-on-full-cell")]
+fn all_of_them_within_a_quarter_of_an_hour_of_the_last_cutoff() {
+    let case = Case { meters: 1_000, silent_one_in: 200, begins_together: true, last: FIRST + 2, ..CELL };
+    let is_answered = |seed| play(Case { seed, further_ms: 710_000, ..case }).unanswered == 0;
+    assert!((0..3).all(is_answered), "known issue: lost-receipt-waits-on-full-cell");
+}
+
+/// These meters' first moments bunch so that they lose 12 readings.
+#[test]
+fn a_cell_of_half_the_size_settles_on_moments_that_lose_one_reading_in_200_at_most() {
+    let case =
+        Case { meters: 500, silent_one_in: 200, hands_over: false, last: FIRST + 9, seed: 106, ..CELL };
+    let lost = play(case).lost;
+    assert!(lost[5..].iter().all(|&it| it <= 2), "{lost:?}");
 }
 
 /// Its link is wider than it is told and loses nothing, so that only the clock can make a reading late.

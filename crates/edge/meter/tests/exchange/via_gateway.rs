@@ -2,7 +2,7 @@
 
 use crate::network::Link;
 use crate::servers::{CLOSE, CUTOFF, END, Servers, World, hint, respond_at_length};
-use gridsum_meter::exchange::{SharedLink, ViaGateway};
+use gridsum_meter::exchange::{SharedLink, ViaGateway, counter_at};
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::datagram::{Response, Subject};
 use gridsum_protocol::{ReportId, coap};
@@ -192,6 +192,20 @@ fn but_on_a_link_that_has_room_for_parcels_and_not_for_tags_none_is_checked() {
         let log =
             Link::GOOD.run(&mut meter, CLOSE..CUTOFF, |_, now, it| Some((now, deferral(&world, it, 150, 0))));
         assert_eq!(log.counts(), (1, checks));
+    }
+}
+
+#[test]
+fn there_alone_an_empty_acknowledgement_is_a_deferral_and_only_with_one_id_that_is_not_the_clocks() {
+    let world = World::new(7);
+    for (kbit_s, is_full) in [(77, true), (78, false)] {
+        let mut meter = world.via_gateway(CLOSE).on_link(Some(SharedLink { kbit_s, meters: 1_000 }));
+        let [_, id] =
+            [CLOSE, CUTOFF - 1].map(|at| coap::message_id(&meter.poll_transmit(at).unwrap()).unwrap());
+        assert_ne!(id, counter_at(world.committee.schedule(), world.parcel.interval(), CUTOFF - 1) as u16);
+        let mut is_believed = |id: u16| meter.handle(CUTOFF, &[[0x60, 0], id.to_be_bytes()].concat());
+        assert!(!(0..=u16::MAX).filter(|&it| it != id).any(&mut is_believed) && is_believed(id) == is_full);
+        assert_eq!(meter.poll_timeout() > Some(CUTOFF + 100_000), is_full);
     }
 }
 

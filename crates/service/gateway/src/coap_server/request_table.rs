@@ -114,7 +114,10 @@ impl RequestTable {
         cutoff: impl FnOnce() -> Instant,
     ) {
         if let Some(pacer) = requester.pacer(&mut self.pacers) {
-            pacer.note_parcel(arrived, cutoff(), !requester.caller.wants_tags());
+            // Stock clients do not observe either, so on an idle link that shows nothing.
+            let is_full =
+                !requester.caller.wants_tags() && (requester.caller.observes() || pacer.is_busy(arrived));
+            pacer.note_parcel(arrived, cutoff(), is_full);
         }
         let tags = tags.filter(|_| requester.caller.wants_tags());
         self.waiting.insert(digest, Waiter { requester, arrived, told_to_wait: false, tags });

@@ -96,11 +96,11 @@ impl Trial {
             timers.push(Reverse((meter.poll_timeout().unwrap(), number as usize)));
             Some(meter)
         }));
-        let (start, peer) = (Instant::now(), Peer::from(SocketAddr::from(([10, 0, 0, 1], 1))));
+        let start = Instant::now();
         let meshes =
             Vec::from_iter(self.is_paced.then_some(Mesh { network: None, kbit_s: self.kbit_s.into() }));
         let mut table = RequestTable::new(100_000, &meshes, start);
-        let (mut crossing, mut deciding) = (VecDeque::<(u64, bool, Vec<u8>)>::new(), VecDeque::new());
+        let (mut crossing, mut deciding) = (VecDeque::<(u64, bool, usize, Vec<u8>)>::new(), VecDeque::new());
         let (mut free_us, mut bytes, mut on_time, mut figures) = (0, 0, HashSet::new(), Figures::default());
         let (threshold, mut tagging) = (committee.threshold(), VecDeque::new());
 
@@ -112,11 +112,10 @@ impl Trial {
             if ms <= self.forgets_ms {
                 (tagging, deciding) = Default::default();
             }
-            while let Some((_, is_up, datagram)) = crossing.pop_front_if(|it| it.0 <= ms * 1000) {
+            while let Some((_, is_up, number, datagram)) = crossing.pop_front_if(|it| it.0 <= ms * 1000) {
                 if !is_up {
-                    let number =
-                        u32::from_le_bytes(coap::token(&datagram).unwrap().try_into().unwrap()) as usize;
-                    meters[number].take_if(|_| coap::read_response(&datagram).unwrap().1.is_receipt());
+                    meters[number]
+                        .take_if(|_| coap::read_response(&datagram).is_some_and(|it| it.1.is_receipt()));
                     if let Some(meter) = &mut meters[number] {
                         meter.handle(CLOSE_MS + ms, &datagram);
                         timers.push(Reverse((meter.poll_timeout().unwrap(), number)));
@@ -124,6 +123,7 @@ impl Trial {
                     figures.last_receipt_s = ms / 1000;
                     continue;
                 }
+                let peer = Peer::from(SocketAddr::from(([10, 0, 0, 1], number as u16)));
                 table.charge(now, peer, datagram.len());
                 match coap::read_request(&datagram).unwrap() {
                     (caller, Request::Parcel(parcel)) if !table.knows(&parcel.digest()) => {
@@ -155,35 +155,28 @@ impl Trial {
                 }
             }
             while let Some((_, parcel)) = deciding.pop_front_if(|it| it.0 <= ms) {
-                let acks =
-                    (1..=5).map(|it| Ack { operator: Operator(it), members: u32::MAX, r: [0; 32] }).collect();
-                let short = ShortReceipt {
-                    position: 0,
-                    count: 32,
-                    path: vec![Hash::default(); 5],
-                    acks,
-                    sum: [0; 32],
-                };
-                table.handle_receipt(now, parcel.digest(), Receipt::from_short(0, (&parcel).into(), short));
+                table.handle_receipt(now, parcel.digest(), receipt((&parcel).into()));
             }
             table.handle_timeout(now);
-            sent.extend(table.poll_transmit().into_iter().map(|(_, datagram)| (false, datagram)));
+            sent.extend(
+                table.poll_transmit().into_iter().map(|(to, it)| (false, to.remote.port().into(), it)),
+            );
             while let Some(&Reverse((_, number))) = timers.peek().filter(|it| it.0.0 <= CLOSE_MS + ms) {
                 timers.pop();
                 if let Some(meter) = &mut meters[number]
                     && let Some(datagram) = meter.poll_transmit(CLOSE_MS + ms)
                 {
-                    sent.push((true, datagram));
+                    sent.push((true, number, datagram));
                     timers.push(Reverse((meter.poll_timeout().unwrap(), number)));
                 }
             }
-            for (is_up, datagram) in sent {
+            for (is_up, number, datagram) in sent {
                 if free_us <= (ms + self.queue_ms) * 1000 {
                     let length = datagram.len() + HEADER_BYTES;
                     free_us = free_us.max(ms * 1000) + length as u64 * 8000 / u64::from(self.kbit_s);
                     bytes += length;
                     if self.loss == 0.0 || !rng.random_bool(self.loss) {
-                        crossing.push_back((free_us + self.delay_ms * 1000, is_up, datagram));
+                        crossing.push_back((free_us + self.delay_ms * 1000, is_up, number, datagram));
                     }
                 }
             }
@@ -195,6 +188,12 @@ impl Trial {
         assert!(meters.iter().all(Option::is_none), "some meters have no receipt");
         figures
     }
+}
+
+fn receipt(subject: Subject) -> Receipt {
+    let acks = (1..=5).map(|it| Ack { operator: Operator(it), members: u32::MAX, r: [0; 32] }).collect();
+    let short = ShortReceipt { position: 0, count: 32, path: vec![Hash::default(); 5], acks, sum: [0; 32] };
+    Receipt::from_short(0, subject, short)
 }
 
 #[test]
@@ -265,6 +264,12 @@ fn a_lossy_cell_with_room_for_little_but_parcels_loses_under_one_in_200_on_avera
 }
 
 #[test]
+fn and_no_more_than_that_in_any_interval() {
+    let cell = Trial { meters: 1_040, kbit_s: 39, loss: 0.02, delay_ms: 300, is_planned: true, ..USUAL };
+    (0..10).for_each(|seed| assert!(Trial { seed, ..cell }.play().lost * 200 <= cell.meters));
+}
+
+#[test]
 #[should_panic(expected = "known issue: full-cell-loses-to-bunching")]
 fn and_a_cell_of_half_the_size_loses_no_more_than_that_in_any_interval() {
     let cell = Trial { meters: 480, kbit_s: 18, loss: 0.02, delay_ms: 300, is_planned: true, ..USUAL };
@@ -282,6 +287,20 @@ fn a_link_with_no_room_for_tags_gets_no_receipt_before_the_cutoff() {
         pacer.queued.insert(Hash::default(), Vec::new());
         let is_left = [9, 10].map(|second| pacer.release(start + Duration::from_secs(second), &mut outbox));
         assert_eq!(is_left, [is_full, false]);
+    }
+}
+
+#[test]
+fn a_post_shows_that_only_among_many() {
+    let (start, peer) = (Instant::now(), Peer::from(SocketAddr::from(([10, 0, 0, 1], 1))));
+    let (caller, _) = coap::read_request(&coap::request(0, &[], Request::time(3, true))).unwrap();
+    for count in [1, 20] {
+        let mut table = RequestTable::new(8, &[Mesh { network: None, kbit_s: 100.0 }], start);
+        for digest in (0..count).map(|it| Hash([it; 32])) {
+            table.handle_parcel(start, Requester { peer, caller }, digest, None, || start + MARGIN);
+        }
+        let receipt = receipt(Subject { interval: 0, meter: 1, id: Default::default() });
+        assert_eq!(table.handle_receipt(start, Hash([0; 32]), receipt), count > 1);
     }
 }
 

@@ -205,9 +205,8 @@ impl Devices {
         Ok(device)
     }
 
-    fn receive(&mut self, Arrival { time, mut bytes, .. }: Arrival) -> Result<()> {
-        let number = coap::token(&bytes).and_then(<[u8]>::first_chunk).map(|it| u32::from_le_bytes(*it));
-        let Some(asker) = number.and_then(|number| self.askers.get(number as usize)) else { return Ok(()) };
+    fn receive(&mut self, Arrival { time, asker, mut bytes, .. }: Arrival) -> Result<()> {
+        let Some(asker) = asker.and_then(|number| self.askers.get(number)) else { return Ok(()) };
         let (index, now, length) = (asker.home, now_ms(), bytes.len() as u64 + HEADER_BYTES);
         if asker.is_upkeep {
             self.upkeep.datagrams.received += 1;
@@ -220,7 +219,7 @@ impl Devices {
         let Some(device) = home.device.as_mut().filter(|_| clock.at(now) >= home.is_cut_until) else {
             return Ok(());
         };
-        bytes[TOKEN].copy_from_slice(&asker.token);
+        bytes.get_mut(TOKEN).into_iter().for_each(|token| token.copy_from_slice(&asker.token));
         // A liar's handover is an error, from which a meter goes on.
         let _ = device.handle_datagram(now, now, &bytes);
         while let Some(event) = device.poll_event() {

@@ -74,6 +74,8 @@ impl Link {
 pub(super) struct Crossings<T> {
     pub links: Arc<Links>,
     of_token: HashMap<Token, u32>,
+    /// The token of the last request with each message id from each link. An empty acknowledgement has only that id.
+    of_message: HashMap<(IpAddr, u16), Token>,
     /// By when they will have crossed, and then in order.
     queued: BTreeMap<(UnixMs, u64), T>,
     queued_so_far: u64,
@@ -81,21 +83,28 @@ pub(super) struct Crossings<T> {
 
 impl<T> Crossings<T> {
     pub fn new(links: Arc<Links>) -> Self {
-        Self { links, of_token: HashMap::default(), queued: BTreeMap::new(), queued_so_far: 0 }
+        let (of_token, of_message, queued, queued_so_far) = Default::default();
+        Self { links, of_token, of_message, queued, queued_so_far }
     }
 
     pub fn attach(&mut self, token: Token, meter: MeterId) {
         self.of_token.extend(self.links.of_meter.get(&meter).map(|&number| (token, number)));
     }
 
-    pub fn link_of(&self, datagram: &[u8]) -> Option<usize> {
-        let token: &Token = coap::token(datagram)?.first_chunk()?;
-        self.of_token.get(token).map(|&number| number as usize)
+    pub fn link_of(&self, token: Option<Token>) -> Option<usize> {
+        self.of_token.get(&token?).map(|&number| number as usize)
     }
 
-    /// The address by which a gateway knows this datagram's link.
-    pub fn source_of(&self, datagram: &[u8]) -> Option<IpAddr> {
-        self.link_of(datagram).map(|number| DistrictLink::source(number).into())
+    /// The address by which a gateway knows this request's link.
+    pub fn source_of(&mut self, token: Option<Token>, request: &[u8]) -> Option<IpAddr> {
+        let source = DistrictLink::source(self.link_of(token)?).into();
+        self.of_message.insert((source, coap::message_id(request)?), token?);
+        Some(source)
+    }
+
+    /// The token of the request that a datagram to this address answers.
+    pub fn token_of(&self, to: Option<IpAddr>, answer: &[u8]) -> Option<Token> {
+        token(answer).or_else(|| self.of_message.get(&(to?, coap::acknowledged_id(answer)?)).copied())
     }
 
     pub fn enter(&mut self, link: usize, now: UnixMs, bytes: u64, is_up: bool, datagram: T) {
@@ -114,6 +123,10 @@ impl<T> Crossings<T> {
     pub fn next_due(&self) -> Option<UnixMs> {
         self.queued.first_key_value().map(|((due, _), _)| *due)
     }
+}
+
+pub(super) fn token(datagram: &[u8]) -> Option<Token> {
+    coap::token(datagram)?.first_chunk().copied()
 }
 
 #[cfg(test)]

@@ -98,8 +98,7 @@ impl Shard {
     }
 
     fn receive(&mut self, arrival: Arrival) {
-        let Some(slot) = Transmission::slot_of(&arrival.bytes).and_then(|slot| self.slots.get_mut(slot))
-        else {
+        let Some(slot) = arrival.asker.and_then(|slot| self.slots.get_mut(slot)) else {
             return;
         };
         match std::mem::replace(slot, Slot::Done) {

@@ -1,6 +1,6 @@
 //! One thread's sockets, behind the faults and losses of its [`Network`] and the [`Links`] that meters share.
 
-use super::links::{Crossings, Links};
+use super::links::{Crossings, Links, token};
 use super::network::{Condition, Lossy, Network, Server};
 use crate::record::{OwnFigures, Usage};
 use anyhow::{Context, Result};
@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use gridsum_client::now_ms;
 use gridsum_meter::exchange::{SharedLink, Token};
 use gridsum_os::udp::{Peer, Receiver, Sender, Socket};
-use gridsum_protocol::{MeterId, UnixMs, coap};
+use gridsum_protocol::{MeterId, UnixMs};
 use rand::rngs::SmallRng;
 use rustix::event::{Timespec, epoll};
 use std::collections::BTreeMap;
@@ -46,6 +46,8 @@ pub(crate) struct Wire {
 pub(crate) struct Arrival {
     pub from: Server,
     pub time: UnixMs,
+    /// That of its request, as a number.
+    pub asker: Option<usize>,
     pub bytes: Vec<u8>,
 }
 
@@ -53,6 +55,7 @@ struct Transit {
     server: Server,
     /// The socket that it leaves from, or `None` if it is coming in.
     port: Option<usize>,
+    token: Option<Token>,
     bytes: Vec<u8>,
     /// Whether a lossy path spares it. A full link does not.
     is_sure: bool,
@@ -128,7 +131,8 @@ impl Wire {
     fn send_as(&mut self, is_sure: bool, port: usize, server: Server, bytes: Vec<u8>, now: UnixMs) {
         self.tally.figures.datagrams.sent += 1;
         self.tally.figures.meter_bytes_out += bytes.len() as u64 + HEADER_BYTES;
-        self.cross(Transit { server, port: Some(port % self.sockets.len()), bytes, is_sure }, now);
+        let port = Some(port % self.sockets.len());
+        self.cross(Transit { server, port, token: token(&bytes), bytes, is_sure }, now);
     }
 
     /// The same, but chance does not lose it. A scenario says whom a dying meter reaches, and a checker relies on that.
@@ -153,14 +157,15 @@ impl Wire {
         for event in ready {
             for datagram in self.receivers[event.data.u64() as usize].read().into_iter().flatten() {
                 let from = self.addresses.iter().position(|address| *address == Some(datagram.from.remote));
-                taken.extend(from.map(|server| (server, datagram.bytes.to_vec(), datagram.arrived_ms)));
+                let token = self.crossings.token_of(datagram.from.local, datagram.bytes);
+                taken.extend(from.map(|it| (it, token, datagram.bytes.to_vec(), datagram.arrived_ms)));
             }
         }
-        for (server, bytes, time) in taken {
+        for (server, token, bytes, time) in taken {
             if let Some(operator) = self.network.operator(server) {
                 self.tally.operators[operator.index()].bytes_out += bytes.len() as u64;
             }
-            self.carry(Transit { server, port: None, bytes, is_sure: false }, time);
+            self.carry(Transit { server, port: None, token, bytes, is_sure: false }, time);
         }
         let now = now_ms();
         while let Some(entry) = self.held.first_entry().filter(|entry| entry.key().0 <= now) {
@@ -188,17 +193,20 @@ impl Wire {
     /// The meter's own link comes first on the way out, and last on the way in.
     fn cross(&mut self, transit: Transit, now: UnixMs) {
         let (bytes, is_up) = (transit.bytes.len() as u64 + HEADER_BYTES, transit.port.is_some());
-        match self.crossings.link_of(&transit.bytes) {
+        match self.crossings.link_of(transit.token) {
             Some(link) => self.crossings.enter(link, now, bytes, is_up, transit),
             None => self.go_on(transit, now),
         }
     }
 
     fn go_on(&mut self, transit: Transit, time: UnixMs) {
-        let Transit { server, port: None, bytes, .. } = transit else { return self.carry(transit, time) };
+        let Transit { server, port: None, token, bytes, .. } = transit else {
+            return self.carry(transit, time);
+        };
         self.tally.figures.datagrams.received += 1;
         self.tally.figures.meter_bytes_in += bytes.len() as u64 + HEADER_BYTES;
-        self.arrivals.push(Arrival { from: server, time, bytes });
+        let asker = token.map(|it| u32::from_le_bytes(it) as usize);
+        self.arrivals.push(Arrival { from: server, time, asker, bytes });
     }
 
     fn carry(&mut self, mut transit: Transit, now: UnixMs) {
@@ -225,7 +233,7 @@ impl Wire {
 
     fn deliver(&mut self, transit: Transit, time: UnixMs) {
         let Condition { is_cut: false, is_down, .. } = self.conditions[transit.server] else { return };
-        let Transit { server, port: Some(port), bytes, .. } = transit else {
+        let Transit { server, port: Some(port), token, bytes, .. } = transit else {
             return self.cross(transit, time);
         };
         let operator = self.network.operator(server);
@@ -233,8 +241,8 @@ impl Wire {
             self.tally.operators[operator.index()].bytes_in += bytes.len() as u64;
         }
         if let Some(remote) = self.addresses[server] {
-            let local = if operator.is_none() { self.crossings.source_of(&bytes) } else { None };
-            let own = || Some((*self.sources.get(coap::token(&bytes)?.first_chunk()?)?).into());
+            let local = if operator.is_none() { self.crossings.source_of(token, &bytes) } else { None };
+            let own = || Some((*self.sources.get(&token?)?).into());
             self.senders[port].push(Peer { remote, local: local.or_else(own) }, bytes);
         }
     }
@@ -252,6 +260,7 @@ impl std::ops::Add for Tally {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use gridsum_protocol::coap;
     use std::collections::HashSet;
     use std::net::UdpSocket;
 
