@@ -59,11 +59,17 @@ def listed_was_stored(model, report):
     return Implies(model.is_listed(report), model.could_be_shown(QUORUM, has_had_it, report))
 
 
-# This one is narrowed by losses and by commands.
+# These two are narrowed by losses and by commands.
 
 
 def on_time_is_listed(model, report):
     is_promised = And(model.is_owed(report), model.came_on_time_and_was_kept(report))
+    return Implies(And(model.decided(), model.some_decided_seal_waited(), is_promised), model.is_listed(report))
+
+
+def custody_is_listed(model, report):
+    """So a meter with a quorum's tags may stop sending copies."""
+    is_promised = And(model.is_owed(report), model.is_in_custody(report), model.nothing_of_its_meter_is_lost(report))
     return Implies(And(model.decided(), model.some_decided_seal_waited(), is_promised), model.is_listed(report))
 
 

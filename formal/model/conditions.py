@@ -100,6 +100,9 @@ class Conditions(State):
     def may_ack_before_the_decision(self, me, report):
         return And(Not(self.sealed(me)), self.is_certified(me, report))
 
+    def has_custody(self, me, report):
+        return And(self.stored(me, report), Not(self.closed(me)))
+
     def has_certified_rival(self, me, report):
         return self.some_rival(report, lambda rival: self.is_certified(me, rival))
 
@@ -118,6 +121,9 @@ class Conditions(State):
     def is_rejected(self, report):
         return self.could_be_shown(WITNESSES, self.rejected, report)
 
+    def is_in_custody(self, report):
+        return self.could_be_shown(QUORUM, self.gave_custody, report)
+
     # What some claims assume. Each has a weakening that shows it to be needed.
 
     def came_on_time_and_was_kept(self, report):
@@ -125,6 +131,9 @@ class Conditions(State):
         return self.enough(
             WITNESSES, lambda it: And(self.honest(it), self.on_time(it, report), Not(self.lost(it, report)))
         )
+
+    def no_lane_has_ended(self):
+        return self.every_honest(lambda it: Not(self.ended(it)))
 
     def some_decided_seal_waited(self):
         """A decision has f + 1 honest seals, so this holds unless f + 1 honest operators sealed by command."""

@@ -37,6 +37,7 @@ RELATIONS = {
     "on_time": (OPERATOR, REPORT),
     "lost": (OPERATOR, REPORT),
     "sealed_by_command": (OPERATOR,),
+    "gave_custody": (OPERATOR, REPORT),
     "acked": (OPERATOR, REPORT),
     "rejected": (OPERATOR, REPORT),
     # The decision: whose seals it has, and the passes that they reach.

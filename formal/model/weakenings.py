@@ -176,6 +176,20 @@ class RestartForgetsBacklog(Weakening):
         return instead(super().restart(me), Change("due", (me,), lambda report: False))
 
 
+class CustodyAfterAdmission(Weakening):
+    breaks, rounds = "custody_is_listed", 2
+
+    def has_custody(self, me, report):
+        return self.stored(me, report)
+
+
+class MeterBelievesTooFewTags(Weakening):
+    breaks, rounds = "custody_is_listed", 2
+
+    def is_in_custody(self, report):
+        return self.could_be_shown(ONE_SHORT_OF_A_QUORUM, self.gave_custody, report)
+
+
 # Settling.
 
 
@@ -241,6 +255,20 @@ class ClockSetBackAtARestart(Weakening):
 
     def restart(self, me):
         return instead(super().restart(me), Change("closed", (me,), lambda: self.ended(me)))
+
+
+class TagOfALateAck(Weakening):
+    breaks, rounds = "custody_is_listed", 2
+
+    def no_lane_has_ended(self):
+        return True
+
+
+class CustodyButLost(Weakening):
+    breaks, rounds = "custody_is_listed", 2
+
+    def nothing_of_its_meter_is_lost(self, report):
+        return True
 
 
 class OneOfTwoSignedReportsIsLost(Weakening):

@@ -24,7 +24,7 @@ MUTANT_SEEDS = range(40)
 TASK_SEEDS = 10
 
 # The replay must come to take each of these.
-STEPS = {*Model.actions, "draw_up_list"}
+STEPS = {*Model.actions, "draw_up_list"} - {"confirm_custody", "tag_an_ack"}  # A history has no tags.
 
 
 @dataclass
