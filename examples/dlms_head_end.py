@@ -1,17 +1,18 @@
 #!/usr/bin/env python3
 """A head-end that visits each meter once by DLMS/COSEM, and carries its mailboxes unread. See docs/meshes.md.
 
-    examples/dlms_head_end.py http://GATEWAY:7300 HOST:PORT...
-
 Run it once in each polling period. It needs requests, and dlms-cosem 21.3.2.
+If the gateway made its own certificate, name its ca.pem in REQUESTS_CA_BUNDLE.
 """
 
+import argparse
 import struct
 import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import requests
 from dlms_cosem import cosem, dlms_data, enumerations, utils
@@ -68,11 +69,14 @@ class Meter:
             self.transport.tcp_socket.close()
 
 
-def post(gateway: str, mailboxes: list[bytes]) -> list[bytes]:
+def post(gateway: str, mailboxes: list[bytes], token: str | None = None) -> list[bytes]:
     """If the gateway fails, each meter is given one byte that says nothing, and repeats its requests."""
     body, answers = b"".join(struct.pack("<H", len(it)) + it for it in mailboxes), []
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
     try:
-        response = requests.post(f"{gateway}/v1/mailboxes", body, timeout=30)
+        response = requests.post(f"{gateway}/v1/mailboxes", body, headers=headers, timeout=30)
+        if response.status_code in (401, 403):
+            sys.exit(f"{gateway} wants a --token-file that may upload: {response.text}")
         response.raise_for_status()
     except requests.RequestException as error:
         print(error, file=sys.stderr)
@@ -102,9 +106,13 @@ def visit(addresses: list[str], carry: Callable[[list[bytes]], list[bytes]], lon
 
 
 if __name__ == "__main__":
-    if len(sys.argv) < 3:
-        sys.exit(__doc__)
-    fleet, to_gateway = sys.argv[2:], partial(post, sys.argv[1].rstrip("/"))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("gateway", metavar="http://GATEWAY:7300")
+    parser.add_argument("fleet", metavar="HOST:PORT", nargs="+")
+    parser.add_argument("--token-file", type=Path, help="from `gridsum token --may-upload`, if the gateway wants one")
+    args = parser.parse_args()
+    token = args.token_file and args.token_file.read_text().strip()
+    fleet, to_gateway = args.fleet, partial(post, args.gateway.rstrip("/"), token=token)
     done = sum(visit(fleet[first : first + MAILBOXES_MAX], to_gateway) for first in range(0, len(fleet), MAILBOXES_MAX))
     print(f"{done} of {len(fleet)} meters have nothing more to send.")
     sys.exit(done < len(fleet))

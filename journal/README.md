@@ -219,6 +219,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Where things stood at cc2582cd](where-things-stood-at-cc2582cd.md): the earlier targets beside their figures.
 - [What changed before the anchor](changes-before-the-anchor.md): the long changelog of version 0.3.0, and [its sequel](changes-up-to-cc2582cd.md).
 - [A trial of the manual](manual-trial.md): how far a model got with the packages and the manual alone.
+- [A utility's second week](a-utilitys-second-week.md): the estimates, dark districts, switches, a head-end and backups, played from the manual.
 - [Where the manual contradicted itself, and what shortening it dropped](contradictions-resolved.md).
 
 ## Attacking it

@@ -76,5 +76,5 @@ These are single runs of release builds, on four cores of a busy machine, with t
 | 34,000 | 0.4 s | 28 s | 238 MB | see below | 154 s |
 
 A real link adds the download of that week.
-With 34,000 districts the series printed every dark row, in a few minutes, but its exit code was not 0, so the benchmark gave no time. That was not traced. Among so many, one district may by chance have had over a tenth of its meters silent, which gives 1.
+With 34,000 districts the series printed every dark row, in a few minutes, but its exit code was not 0, so the benchmark gave no time. [A later look](a-utilitys-second-week.md#what-was-wrong) has the cause.
 An earlier try at that size ran beside a build, and the benchmark gave up while the office was still fetching totals.

@@ -15,8 +15,6 @@ These are leads, and were not shown twice:
 - A stranger's junk can put a queue of 3 s before every first copy, now that sockets are larger. It was 0.4 s.
 - In an overload with intervals of 2 s, an old interval sat in `Counting` for 48 s while later ones were published, and nodes skipped different rounds. By reading, `Ranking::note` demoted a live round when the overload ended for a moment. [Such a round now goes first](scheduling-rounds.md#polls-after-a-stall), but this was not played again. The scenario is `--meters 6000 --seed 9108 --intervals 14 --interval-s 2 --cutoff-s 5 --burst sharp --window-s 1.5 --late 0.02 --hostile 0.01`, with `--threads 1` and everything on one core. Totals took 66 to 81 s, and 82 to 110 with cc2582cd.
 - A record of clients that shared that overload had 21 audits end with exit 3.
-- 200 anonymous posts of mailboxes, each unfinished at 9 MB, took a gateway from 55 to 654 MB. It kept answering. The example head-ends cannot send a token.
-- `office series` once printed a week of 34,000 districts and then exited with an error.
 - After a kill, a node once warned that its file of evidence was damaged. It rejoined.
 
 One lead is struck. A record of 101 intervals on 6d60d3e3 saved only 3,770 of 15,225 reports, under a load of over 240. With 16 cores of its own, the same seed on 5c04a172 saved 11,263 of 15,602, and kept every rule. Many of its meters are late or cheat on purpose.

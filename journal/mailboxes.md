@@ -70,4 +70,4 @@ That test demands each invoice's exact energy, and allows the mark `spread`, whi
 
 ## Tried by someone who did not write it
 
-Sixty real meters gave an exact total beside truncated, random, swapped and replayed mailboxes, and 100 stalled sockets. The two that were delayed past the cutoff said `late`. [Two leads](finds-without-tests.md) came of it. The set-up was copied from the test, so it does not show that the manual is enough.
+Sixty real meters gave an exact total beside truncated, random, swapped and replayed mailboxes, and 100 stalled sockets. The two that were delayed past the cutoff said `late`. The set-up was copied from the test. [A later week](a-utilitys-second-week.md) went by the manual, and followed its two leads.

@@ -1,6 +1,7 @@
 """Other people's CoAP clients deliver a reading to a real committee, and bring back acks that verify."""
 
 import asyncio
+import importlib
 import json
 import os
 import re
@@ -132,8 +133,8 @@ def gateway(committee):
 
 
 @contextmanager
-def run_gateway(committee):
-    command = [GRIDSUM, "gateway", "--committee", committee.file, "--listen", "127.0.0.1:0"]
+def run_gateway(committee, *options):
+    command = [GRIDSUM, "gateway", "--committee", committee.file, "--listen", "127.0.0.1:0", *options]
     with started(*command, ended_by=signal.SIGTERM, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
         address = next(found for line in process.stdout if (found := re.search(r"listening on http://(\S+)", line)))
         yield f"coap://{address[1]}/r"
@@ -170,6 +171,18 @@ def test_a_polling_head_end_carries_a_report_and_its_receipt_past_broken_meters(
     swept = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=True)
     assert "1 of 3 meters" in swept.stdout and str(silent) in swept.stderr and str(garbled) in swept.stderr
     assert len(meter.assert_saved([good / "response"])) == 5
+
+
+def test_a_dlms_head_end_shows_its_token_and_stops_if_it_is_refused(committee, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(ROOT / "examples")
+    post, token = importlib.import_module("dlms_head_end").post, tmp_path / "token"
+    client = subprocess.check_output([GRIDSUM, "token", "head-end", "--may-upload", "--out", token], text=True)
+    (tmp_path / "gateway.toml").write_text(f"[access]\nanonymous_uploads = false\n{client}")
+    with run_gateway(committee, "--config", tmp_path / "gateway.toml") as uri:
+        url, no_requests = f"http://{urlsplit(uri).netloc}", [b"\4"]
+        assert post(url, no_requests, token.read_text().strip()) == no_requests
+        with pytest.raises(SystemExit, match="--token-file"):
+            post(url, no_requests)
 
 
 def test_a_head_end_does_not_give_up_on_a_gateway_that_is_down(tmp_path):

@@ -264,6 +264,16 @@ def test_a_running_feed_follows_a_switch_and_keeps_its_areas_through_a_faulty_fi
     assert (figures["C"]["quality"], figures["C"]["kw"], "Later" in figures) == ("refused", None, False)
 
 
+def test_a_feed_says_so_for_as_long_as_its_areas_have_a_fault(room, ticking):
+    room.feed(ticking[0], "--areas=areas.csv")
+    until(room.is_ready)
+    for more, is_faulty in ("District 004,,Other,tomorrow\n", True), ("", False):
+        (room.folder / "areas.csv").write_text(AREAS + more)
+        room.logged("has a fault" if is_faulty else "is read again")
+        assert f"gridsum_feed_areas_faulty {is_faulty:d}\n" in requests.get(f"{room.url}/metrics", timeout=60).text
+        until(lambda is_faulty=is_faulty: room.is_ready() != is_faulty)
+
+
 def test_an_area_is_partial_beside_a_district_that_is_in_none(room, past):
     (room.folder / "areas.csv").write_text("district,area\nDistrict 001,A\nDistrict 002,A\nDistrict 003,B\n")
     room.feed(past, "--json", "--areas=areas.csv")

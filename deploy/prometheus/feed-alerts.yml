@@ -26,3 +26,11 @@ groups:
         annotations:
           summary: "A historian is not getting its intervals."
           runbook: Intervals are held up
+
+      - alert: GridsumFeedAreasFaulty
+        expr: gridsum_feed_areas_faulty == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The feed misses any switch in its file of areas, and would not start again."
+          runbook: The areas have a fault

@@ -898,6 +898,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [failed-fetch-as-no-totals](bug-failed-fetch-as-no-totals.md): the control room showed wrong figures for what it could not fetch.
 - [failed-start-waits](bug-failed-start-waits.md): a page that could not start waited for a person.
 - [false-typo-warning](bug-false-typo-warning.md): a small district was taken for a slip of the pen.
+- [faulty-areas-pass-for-ready](bug-faulty-areas-pass-for-ready.md): the feed said that it was ready while its areas had a fault.
 - [feeder-loses-its-point](bug-feeder-loses-its-point.md): a feeder loses its name and its point.
 - [feeder-name-goes-to-namesake](bug-feeder-name-goes-to-namesake.md): a feeder's name went to its namesake.
 - [hung-request-freezes-bill](bug-hung-request-freezes-bill.md): one unanswered request froze a bill.

@@ -29,7 +29,7 @@ fn main() {
     let count = stating + stating / 100;
     let size = std::env::var("DISTRICT_METERS").map_or(5000, |count| count.parse().unwrap());
     let names = Vec::from_iter((0..count.div_ceil(size)).map(|number| format!("D{number}")));
-    let mut meters = Vec::from_iter((0..count).map(|meter| (&*names[meter as usize % names.len()], meter)));
+    let meters = Vec::from_iter((0..count).map(|meter| (&*names[meter as usize % names.len()], meter)));
     let town =
         Town::new(env!("CARGO_TARGET_TMPDIR").as_ref(), std::env::var("GRIDSUM_DATABASE").ok(), &meters);
     let calendar = town.calendar("2025-10-20", "2025-10-26", BANDS);
@@ -38,9 +38,10 @@ fn main() {
         Some(150).filter(|_| meter as usize % names.len() % 2 == 1 || !(300..308).contains(&at))
     });
     town.write("tariff.toml", TARIFF);
+    // The silent ones are spread evenly. By chance, a small district could have too many for a final series.
+    let mut meters = Vec::from_iter(0..stating);
     // Meters do not come in the order of their numbers, and that is what an index finds hardest.
     meters.shuffle(&mut rand::rng());
-    let meters = Vec::from_iter(meters[..stating as usize].iter().map(|&(_, meter)| meter));
     let model = model(&calendar);
     let statements: Vec<_> =
         meters.par_iter().map(|&meter| town.seal(Statement { meter, ..model.clone() })).collect();

@@ -38,6 +38,8 @@ pub struct Options {
 pub(crate) struct Context {
     /// The file, and the last sound areas that it had.
     areas: Mutex<Option<AreasFile>>,
+    /// While that file has a fault, a switch that it holds is not followed, and the feed would not start again.
+    pub areas_faulty: AtomicBool,
     mixed: watch::Sender<Option<Mixed>>,
     /// While the roster cannot be had, nothing waits for it.
     roster_fails: AtomicBool,
@@ -78,6 +80,7 @@ impl Context {
             areas: Mutex::new(
                 options.areas.map(read).transpose().map_err(|it| it.context("cannot use --areas"))?,
             ),
+            areas_faulty: AtomicBool::new(false),
             mixed: watch::Sender::new(None),
             roster_fails: AtomicBool::new(false),
             past: options.assume_power_on.then(|| Mutex::new(Past::new(interval_ms))),
@@ -95,7 +98,10 @@ impl Context {
         if bytes != file.bytes
             && changed().is_none_or(|it| it.as_millis().abs_diff(now_ms().into()) >= SETTLING_MS)
         {
-            match bytes.clone().and_then(|it| Areas::read(&it[..]).map_err(|error| format!("{error:#}"))) {
+            let read =
+                bytes.clone().and_then(|it| Areas::read(&it[..]).map_err(|error| format!("{error:#}")));
+            self.areas_faulty.store(read.is_err(), Relaxed);
+            match read {
                 Ok(areas) => {
                     tracing::info!("--areas has changed, and is read again");
                     file.areas = areas;

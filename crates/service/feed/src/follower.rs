@@ -31,7 +31,7 @@ pub struct Feed {
     /// So does one whose intervals wait for a subscriber. That says nothing against the present figures.
     pub(crate) unheard: watch::Sender<()>,
     reader: watch::Receiver<Reader>,
-    context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
 }
 
 impl Feed {

@@ -12,18 +12,20 @@ use axum::routing::get;
 use gridsum_areas::Level;
 use gridsum_client::now_ms;
 use std::fmt::{self, Write};
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::watch;
 
 /// `broker` says whether MQTT is being delivered, if that is an output.
 pub fn router(feed: Feed, broker: Option<watch::Receiver<bool>>) -> Router {
     let state = move || {
         let is_held_up = !feed.stuck.is_closed() || !feed.unheard.is_closed();
-        (feed.current(), broker.as_ref().map(|it| *it.borrow()), is_held_up)
+        let areas_faulty = feed.context.areas_faulty.load(Relaxed);
+        (feed.current(), broker.as_ref().map(|it| *it.borrow()), is_held_up, areas_faulty)
     };
     let (for_metrics, for_readiness) = (state.clone(), state);
     let metrics = async move || {
-        let ((snapshot, is_connected, is_held_up), mut text) = (for_metrics(), String::new());
-        let written = write(&mut text, snapshot.as_deref(), is_connected, is_held_up, now_ms());
+        let ((snapshot, is_connected, is_held_up, areas_faulty), mut text) = (for_metrics(), String::new());
+        let written = write(&mut text, snapshot.as_deref(), is_connected, is_held_up, areas_faulty, now_ms());
         let text = written.map(|()| text).or(Err(StatusCode::INTERNAL_SERVER_ERROR));
         ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
     };
@@ -32,10 +34,13 @@ pub fn router(feed: Feed, broker: Option<watch::Receiver<bool>>) -> Router {
             StatusCode::SERVICE_UNAVAILABLE,
             "not ready: it has no fresh totals; `gridsum status` says why\n",
         ),
-        (_, Some(false), _) => {
+        (_, Some(false), ..) => {
             (StatusCode::SERVICE_UNAVAILABLE, "not ready: the broker takes nothing; the log says why\n")
         }
-        (.., true) => (StatusCode::SERVICE_UNAVAILABLE, "not ready: it cannot catch up; the log says why\n"),
+        (.., true, _) => {
+            (StatusCode::SERVICE_UNAVAILABLE, "not ready: it cannot catch up; the log says why\n")
+        }
+        (.., true) => (StatusCode::SERVICE_UNAVAILABLE, "not ready: --areas has a fault; the log names it\n"),
         _ => (StatusCode::OK, "ready\n"),
     };
     Router::new().route("/metrics", get(metrics)).route("/readyz", get(readiness))
@@ -105,6 +110,7 @@ fn write(
     snapshot: Option<&Snapshot>,
     is_connected: Option<bool>,
     is_held_up: bool,
+    areas_faulty: bool,
     now: u64,
 ) -> fmt::Result {
     let head = |out: &mut String, name, help| {
@@ -124,6 +130,11 @@ fn write(
             "feed_held_up",
             "Whether an output is owed intervals that cannot go out.",
             Some(i64::from(is_held_up)),
+        ),
+        (
+            "feed_areas_faulty",
+            "Whether the figures go by an older file of areas.",
+            Some(i64::from(areas_faulty)),
         ),
     ] {
         if let Some(value) = value {

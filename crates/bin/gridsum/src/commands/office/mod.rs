@@ -84,7 +84,7 @@ enum Command {
         #[arg(long)]
         green_button: bool,
     },
-    /// Print each district's final series, which adds up to what was billed, as CSV. Exits with 1 if one is withheld or does not close.
+    /// Print each district's final series, which adds up to what was billed, as CSV. Exits with 1 if one is withheld, does not close or rests on many estimates.
     Series(series::Args),
     /// Compare statements with signed totals, by district and band. Exits with 1 unless all close that are large enough.
     Reconcile {
