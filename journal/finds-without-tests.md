@@ -1,8 +1,6 @@
 # Finds that have no test yet
 
-This loses readings, and still needs its entry and its expected failure:
-
-- **Beside two liars, meters' probes and copies fill a network that carries about 110,000 datagrams a second.** It cost [105 readings of five million, and 1 to 18% of ten million](the-bad-day-on-separate-machines.md). Fewer notes and fewer probes are fixes left to try.
+The loss on a full network now has [its entry](bugs/bug-late-forwards-fill-network.md) and its expected failure.
 
 These are leads, and were not shown twice:
 

@@ -1,6 +1,6 @@
 # The order of answers on a full link
 
-**Current, but no run has shown a gain.**
+**Current, but for the pace,** which [is 112,000 again](a-full-network.md). That entry has runs in which the urgent note gains.
 
 **Problem.** Ten million meters sent over 30 s beside two liars, to seven machines of eight cores. They sent 8.7 datagrams a reading, and 1.1% were lost.
 

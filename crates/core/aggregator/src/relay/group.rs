@@ -39,6 +39,9 @@ pub(super) struct RelayedGroup<A> {
     waiting: u32,
     /// Those that brought their meters' first reports, and so are bounded by the roster.
     firsts: u32,
+    /// Those whose hold has not ended, and those that may be held for longer.
+    held: u32,
+    patient: u32,
     pub verdicts: Verdicts,
     notes: Notes,
     pub holders: Holders,
@@ -81,6 +84,8 @@ impl<A: Copy> RelayedGroup<A> {
             questions: requests.iter().map(|request| request.question).collect(),
             waiting: Group::everyone(signed.count),
             firsts: mask(requests.iter().map(|request| request.kind.is_new)),
+            held: Group::everyone(signed.count),
+            patient: mask(requests.iter().map(|request| request.is_patient)),
             verdicts: Verdicts::default(),
             holders: Holders::new(threshold, notes.len()),
             custody: CustodyNotes::new(threshold, kept, noted & kept),
@@ -211,13 +216,25 @@ impl<A: Copy> RelayedGroup<A> {
         self.notes.due_ms.or(self.custody.due_ms).is_some()
     }
 
+    /// Ends the hold of the members that are not patient, or of all. Returns whether that is news to any.
+    pub fn end_hold(&mut self, is_for_all: bool) -> bool {
+        let ended = self.held & if is_for_all { u32::MAX } else { !self.patient };
+        self.held &= !ended;
+        if ended != 0 {
+            self.custody.end_hold();
+        }
+        ended != 0
+    }
+
     /// Writes the notes of custody that are due. A member that wants no receipt waits on, since it may yet be rejected.
     pub fn send_custody(&mut self, now_ms: u64, responses: &mut Responses<A>) {
         let (threshold, count) = (self.committee.threshold(), usize::from(self.signed.count));
         let longest = NOTIFICATION_BYTES + ShortReceipt::bytes_max(threshold, count.next_power_of_two());
         // An ack for the whole group lists no members.
         let shortest = longest - size_of::<u32>() * threshold.quorum();
-        for (position, is_optional, note) in self.custody.take_due(self.waiting, now_ms) {
+        for (position, is_optional, note) in
+            self.custody.take_due(self.waiting & !(self.held & self.patient), now_ms)
+        {
             let (before, mut after) = (self.questions[position], self.questions[position]);
             let response = after.respond_for_now(&Response::Custody(note));
             if !is_optional || after.caller.bytes_left() >= longest || before.caller.bytes_left() < shortest {
@@ -249,7 +266,7 @@ impl<A: Copy> RelayedGroup<A> {
         backlog_ms: u64,
         responses: &mut Responses<A>,
     ) {
-        for position in positions(self.waiting & !self.notes.sent) {
+        for position in positions(self.waiting & !self.held & !self.notes.sent) {
             let question = &mut self.questions[position];
             if question.caller.is_owed_response() {
                 responses

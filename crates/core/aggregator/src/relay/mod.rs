@@ -62,6 +62,14 @@ const STALE_MS: u64 = 5_000;
 /// A group that has waited this long for a peer's window goes without its clues. They spare the peer's cores, and it is the link
 /// that is short. See `journal/clues.md`.
 const CLUES_MS: u64 = 500;
+/// While groups wait this long for more than `f` peers' windows, new ones are *deferred* for all peers. The links then carry as
+/// many reports in time as they can. In one queue all would soon be late, and every meter would ask again.
+const DEFER_MS: u64 = 500;
+/// How long a patient request is held for its receipt, which then needs no note before it. Its meter waits over 3 s for a first
+/// answer. See `journal/a-full-network.md`.
+const PATIENT_HOLD_MS: u64 = 2_200;
+/// No request is patient with less than this left to the cutoff. Its meter may begin its last resort 8 s before that.
+pub const PATIENT_LEFT_MS_MIN: u64 = 12_000;
 /// Beside two liars, a committee that is well answers within this.
 const BEHIND_MS: u64 = 3_000;
 /// The most forwards that one peer is sent in a period. They grow with its window, so these hold more than any window lets out.
@@ -102,6 +110,8 @@ pub struct Relay<A> {
     next_serial: u64,
     /// The serial number of the first group whose meters have not yet been sent a notice.
     next_notice: u64,
+    /// The same for its patient meters.
+    next_patient: u64,
     /// The same for the first whose reports may not have reached a quorum.
     next_unspread: u64,
     /// The same for the first after the newest in which a new report has had its answer.
@@ -130,6 +140,8 @@ pub struct RelayRequest<A> {
     pub wants_note: bool,
     /// Whether it wants notes of custody. Any note that it is sent is then of that kind.
     pub wants_custody: bool,
+    /// Whether it is *patient*: its meter has asked nobody else, and the link has no room for needless notes.
+    pub is_patient: bool,
     /// Its meter's slot, if it is a poll that has had its notice, and is to wait while its report is in a backlog.
     pub parked: Option<Slot>,
     /// The short ticket with which the relay asks its own worker.
@@ -195,6 +207,7 @@ impl<A: Copy> Relay<A> {
             groups: BTreeMap::new(),
             next_serial: 0,
             next_notice: 0,
+            next_patient: 0,
             next_unspread: 0,
             next_unanswered: 0,
             stirred: BTreeSet::new(),
@@ -363,8 +376,12 @@ impl<A: Copy> Relay<A> {
             self.next_serial += 1;
         }
         let peers = committee.threshold().operators().filter(|operator| *operator != me);
+        let oldest = self.windows.values().filter_map(|it| self.groups.get(it.unsent.front()?));
+        let late = oldest.filter(|it| now_ms >= it.since_ms + DEFER_MS).count();
         for peer in peers.filter_map(|operator| committee.worker(operator, self.slice)) {
-            self.windows.entry(peer.link_key).or_default().unsent.extend(first..self.next_serial);
+            let Window { unsent, deferred, .. } = self.windows.entry(peer.link_key).or_default();
+            let queue = if late > committee.threshold().faults() { deferred } else { unsent };
+            queue.extend(first..self.next_serial);
         }
         let forward = |groups: &[_]| Forward { number: 0, interval, groups: groups.into() };
         own.chunks(FORWARD_GROUPS_MAX).map(|groups| (Recipient::Own(me), forward(groups))).collect()
@@ -375,15 +392,15 @@ impl<A: Copy> Relay<A> {
         let window = self.windows.get_mut(&peer)?;
         let is_needless =
             |serial: &mut u64| self.groups.get(serial).is_none_or(|group| !group.is_forwarded());
-        while window.unsent.pop_front_if(is_needless).is_some() {}
-        let next = self.groups.get(window.unsent.front()?).filter(|_| window.has_room())?;
+        while window.queue().pop_front_if(is_needless).is_some() {}
+        let next = self.groups.get(window.queue().front()?).filter(|_| window.has_room())?;
         let (to, interval) = (counterpart(&next.committee, self.slice, peer)?, next.signed.interval);
         let marks = host.marks(interval);
         let (mut serials, mut groups, mut bytes) = (Vec::new(), Vec::new(), 0);
         let fits = |group: &RelayedGroup<A>| group.signed.interval == interval;
         while bytes < window.forward_bytes()
             && groups.len() < FORWARD_GROUPS_MAX
-            && let Some(serial) = window.unsent.pop_front_if(|it| self.groups.get(it).is_none_or(fits))
+            && let Some(serial) = window.queue().pop_front_if(|it| self.groups.get(it).is_none_or(fits))
         {
             let Some(relayed) = self.groups.get_mut(&serial) else { continue };
             let Some(mut group) = relayed.forward(serial, to, marks.as_deref()) else { continue };
@@ -399,17 +416,21 @@ impl<A: Copy> Relay<A> {
 
     /// Answers the meters whose receipts are not ready within the time that a request may be held.
     fn send_notices(&mut self, host: &impl Host, now_ms: u64) {
-        let is_due = |group: &RelayedGroup<A>| {
-            now_ms.saturating_sub(group.since_ms) + GATHER_MS + 2 * PERIOD_MS >= HOLD_MS
-        };
-        for (serial, group) in
-            self.groups.range_mut(self.next_notice..).take_while(|(_, group)| is_due(group))
-        {
-            let interval = group.signed.interval;
-            group.custody.end_hold();
-            group.send_custody(now_ms, &mut self.responses);
-            group.send_notices(&host.custodian(interval), host.backlog_ms(interval), &mut self.responses);
-            self.next_notice = serial + 1;
+        // In a backlog the receipt would not come within the longer hold either.
+        let patient_ms = if self.is_behind(now_ms) { HOLD_MS } else { PATIENT_HOLD_MS };
+        for (next, hold_ms) in [(&mut self.next_notice, HOLD_MS), (&mut self.next_patient, patient_ms)] {
+            let is_due = |group: &RelayedGroup<A>| {
+                now_ms.saturating_sub(group.since_ms) + GATHER_MS + 2 * PERIOD_MS >= hold_ms
+            };
+            for (serial, group) in self.groups.range_mut(*next..).take_while(|(_, group)| is_due(group)) {
+                let interval = group.signed.interval;
+                *next = serial + 1;
+                if group.end_hold(hold_ms == patient_ms) {
+                    group.send_custody(now_ms, &mut self.responses);
+                    let (custodian, backlog_ms) = (host.custodian(interval), host.backlog_ms(interval));
+                    group.send_notices(&custodian, backlog_ms, &mut self.responses);
+                }
+            }
         }
     }
 

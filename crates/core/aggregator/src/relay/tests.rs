@@ -102,6 +102,7 @@ impl Town {
             tickets: it.tickets,
             wants_note: false,
             wants_custody: false,
+            is_patient: false,
             parked: None,
             own_ticket: ShortTicket::default(),
             report: None,
@@ -188,12 +189,17 @@ impl Town {
 
     /// The same as [`Self::relay_with_group`], where each member has sent an envelope that asks for custody.
     fn relay_for_custody(&self, wants_note: bool) -> Relay<u64> {
+        self.patient_relay_for_custody(wants_note, false)
+    }
+
+    fn patient_relay_for_custody(&self, wants_note: bool, is_patient: bool) -> Relay<u64> {
         let caller = coap::read_request(&self.custody_request(wants_note)).unwrap().0;
         let request = |meter| {
             let plain = request(meter, 0);
             RelayRequest {
                 wants_note,
                 wants_custody: true,
+                is_patient,
                 question: Question { caller, ..plain.question },
                 ..plain
             }
@@ -237,6 +243,7 @@ fn request(meter: u64, line: u8) -> RelayRequest<u64> {
         tickets,
         wants_note,
         wants_custody: false,
+        is_patient: false,
         parked: None,
         own_ticket,
         report: None,
@@ -404,6 +411,33 @@ fn a_receipt_that_is_ready_in_time_comes_alone_and_three_tags_are_told_whenever_
 }
 
 #[test]
+fn a_patient_request_waits_longer_for_its_receipt_but_holds_up_no_other_and_does_not_wait_in_a_backlog() {
+    let town = Town::new(7);
+    let add = |relay: &mut Relay<u64>, meters: std::ops::Range<u64>, now_ms| {
+        let request = |meter| RelayRequest { is_patient: meter % 2 == 1, ..request(meter, 0) };
+        relay.take_requests(meters.map(request).collect());
+        relay.forward(&town, now_ms);
+    };
+    let told = |relay: &mut Relay<u64>, now_ms| {
+        Vec::from_iter(relay.respond(&town, now_ms, town.now).into_iter().map(|(meter, _)| meter))
+    };
+    let relay = &mut Relay::new(town.link_key(1), 0, 0);
+    add(relay, 0..2, 100);
+    add(relay, 2..4, 200);
+    assert_eq!([1_000, 2_100, 2_300].map(|ms| told(relay, ms)), [vec![0, 2], vec![], vec![1, 3]]);
+    add(relay, 4..6, 3_000);
+    assert_eq!(told(relay, 3_800), [4, 5]);
+
+    for is_in_time in [true, false] {
+        let relay = &mut town.patient_relay_for_custody(false, true);
+        assert_eq!(town.tag(relay, &[1, 2, 3, 4, 5], 1_000), [0; 0]);
+        (1..=5).filter(|_| is_in_time).for_each(|operator| town.ack(relay, operator, operator, 0xffff));
+        assert_eq!(town.turn(relay, 2_000).1, if is_in_time { 16 } else { 0 });
+        assert_eq!(town.tag(relay, &[], 2_200), if is_in_time { vec![] } else { vec![5] });
+    }
+}
+
+#[test]
 fn a_meter_that_wants_only_custody_has_it_at_once_and_is_sent_no_ack() {
     let town = Town::new(7);
     let relay = &mut town.relay_for_custody(true);
@@ -517,4 +551,34 @@ fn a_peer_whose_link_is_full_is_sent_reports_without_their_clues() {
     };
     let sent = [0, CLUES_MS - 1, CLUES_MS].map(|waited_ms| Vec::from_iter(lengths(GATHER_MS + waited_ms)));
     assert_eq!(sent, [[bare.len() + 32], [bare.len() + 32], [bare.len()]]);
+}
+
+/// Each slow peer confirms one forward in a tenth of a second, which is under half of what comes. The others confirm all.
+#[test]
+fn links_that_are_too_slow_carry_the_same_reports_to_all_in_time_and_the_rest_afterwards() {
+    let town = Town::new(7);
+    let [two, three] = [2, 3].map(|slow_peers| {
+        let (mut relay, mut waits) = (Relay::new(town.link_key(1), 0, 0), BTreeMap::<_, Vec<_>>::new());
+        let mut unconfirmed = vec![std::collections::VecDeque::new(); 8];
+        let report = Some((0, Bytes::from(vec![0; 300])));
+        for now_ms in (100..60_000).step_by(100) {
+            let with_report =
+                |meter| RelayRequest { interval: WITH_ROUND, report: report.clone(), ..request(meter, 0) };
+            relay.take_requests((0..320).filter(|_| now_ms <= 10_000).map(with_report).collect());
+            for (to, forward) in relay.forward(&town, now_ms) {
+                let Recipient::Peer(key) = to else { continue };
+                for serial in forward.groups.iter().filter_map(|it| it.serial) {
+                    waits.entry(serial).or_default().push(now_ms - relay.groups[&serial].since_ms);
+                }
+                unconfirmed[counterpart(&town.committee, 0, key).unwrap().index()].push_back(forward.number);
+            }
+            for (peer, numbers) in (1..).zip(&mut unconfirmed) {
+                let count = if peer <= 1 + slow_peers { numbers.len().min(1) } else { numbers.len() };
+                numbers.drain(..count).for_each(|it| relay.take_received(town.link_key(peer), it, now_ms));
+            }
+        }
+        assert!(waits.len() == 2_000 && waits.values().all(|it| it.len() == 6));
+        waits.values().skip(1_000).filter(|it| it.iter().all(|&ms| ms < 1_500)).count()
+    });
+    assert!(two == 0 && three > 300, "{two} and {three} of the last thousand groups");
 }

@@ -30,6 +30,8 @@ const SILENCE_DOUBLINGS_MAX: u32 = 2;
 pub(super) struct Window {
     /// The serial numbers of the groups that the peer has still to be sent, oldest first.
     pub unsent: VecDeque<u64>,
+    /// The same for those that came while the links were full. They get what the others leave.
+    pub deferred: VecDeque<u64>,
     in_flight: VecDeque<SentForward>,
     bytes_in_flight: usize,
     /// The bytes that the peer has confirmed, decaying exponentially. The window is this plus [`FLOOR_BYTES`].
@@ -55,6 +57,11 @@ struct SentForward {
 impl Window {
     pub fn has_room(&self) -> bool {
         self.in_flight.len() < FORWARDS_MAX && self.bytes_in_flight < self.bytes()
+    }
+
+    /// The groups that are to go next.
+    pub fn queue(&mut self) -> &mut VecDeque<u64> {
+        if self.unsent.is_empty() { &mut self.deferred } else { &mut self.unsent }
     }
 
     /// The size at which a forward takes no further group.
@@ -118,11 +125,15 @@ impl Window {
     /// The oldest group that the peer has yet to confirm, unless it has fallen silent.
     pub fn oldest_awaited(&self) -> Option<u64> {
         let sent = self.in_flight.iter().flat_map(|sent| &sent.serials);
-        sent.chain(self.unsent.front()).copied().min().filter(|_| self.silences == 0)
+        sent.chain(self.unsent.front())
+            .chain(self.deferred.front())
+            .copied()
+            .min()
+            .filter(|_| self.silences == 0)
     }
 
     pub fn is_idle(&self) -> bool {
-        self.unsent.is_empty() && self.in_flight.is_empty()
+        self.unsent.is_empty() && self.deferred.is_empty() && self.in_flight.is_empty()
     }
 
     /// Treats the oldest `count` forwards as lost, and queues their groups to be sent again.

@@ -174,7 +174,11 @@ impl Turns {
     pub fn sweep_ms(&self, now: UnixMs, requests: u8) -> u64 {
         // On a thin link, each request may bring the tags that make the next needless.
         let turn_ms = if self.is_link_thin() { FIRST_TIMEOUT_MS } else { TURN_MS };
-        self.last_resort_ms(now, requests).unwrap_or(TURN_MS).min(turn_ms + self.round_trip_ms(now))
+        // They are not repeated, so a whole fleet's last ones must not come in the same moments. A shared link has its own pace.
+        let early_ms = if self.times.link.is_none() { jitter(LAST_COPY_MS, self.seed(4)) } else { 0 };
+        self.last_resort_ms(now + early_ms, requests)
+            .unwrap_or(TURN_MS)
+            .min(turn_ms + self.round_trip_ms(now))
     }
 
     /// When a report that only liars may be holding is sent again, if its meter has used up its share of the link.

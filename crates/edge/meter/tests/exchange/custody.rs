@@ -160,3 +160,36 @@ fn only_the_first_copy_to_each_operator_is_confirmable() {
     firsts.sort_unstable();
     assert!(log.counts().0 > 7 && firsts.into_iter().eq((1..=7).map(|it| (it, true))));
 }
+
+/// No forward leaves from the close on, and every operator says so.
+fn play_late_forwards(world: &World) -> Log {
+    let (close, mut holders) = (world.close(), OperatorSet::default());
+    Link::GOOD.run(&mut world.relayed(close + 10_000), close + 10_000..close + 60_000, |to, now, it| {
+        if has_report(&coap::read_request(it).unwrap().1) {
+            holders.insert(to);
+        }
+        let notice = if holders.contains(to) { Notice::Pending } else { Notice::Missing };
+        Some((now, world.notice(to, it, notice, (now - close) as u16)))
+    })
+}
+
+/// A meter's jitter differs in each interval, so these stand for a fleet.
+#[test]
+fn the_last_copies_of_a_fleet_do_not_come_in_the_same_moments() {
+    let mut moments = [0; 500];
+    for world in World::in_a_row(200, 900_000, 60_000, 30_000) {
+        for sent in play_late_forwards(&world).sent {
+            let left_ms = (world.close() + 60_000 - sent.at) as usize;
+            moments.get_mut(left_ms / 10).into_iter().for_each(|copies| *copies += 1);
+        }
+    }
+    assert!(moments.iter().sum::<u32>() > 20 && moments.iter().all(|&copies| copies < 5), "{moments:?}");
+}
+
+/// Seven links of 125,000 datagrams a second carry five for each of ten million meters by the cutoff.
+#[test]
+#[should_panic(expected = "known issue: late-forwards-fill-network")]
+fn a_meter_whose_report_waits_to_be_forwarded_keeps_to_its_share_of_the_operators_links() {
+    let log = play_late_forwards(&World::new(7));
+    assert!(log.sent.len() <= 5, "known issue: late-forwards-fill-network: {:?}", log.counts());
+}

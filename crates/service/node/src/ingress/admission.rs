@@ -184,6 +184,11 @@ impl AdmissionQueue {
         }
     }
 
+    /// Whether a meter has asked this worker anything but to relay.
+    pub fn was_polled(&self, slot: Slot) -> bool {
+        self.polled[slot as usize].load(Relaxed) != 0
+    }
+
     /// Reserves room in the queue for one repeat, and returns whether there was any.
     pub fn has_room_for_repeat(&self) -> bool {
         self.repeats_queued.fetch_add(1, Relaxed) < REPEATS_QUEUED_MAX

@@ -14,11 +14,12 @@ use super::responder::{Questions, Responder, ResponderMessage};
 use super::{AdmissionQueue, Incoming, Ingress, Route, ShownTicket, Source, Submission, TicketedArrival};
 use crate::Runtime;
 use crate::worker::metrics::DatagramFate;
-use gridsum_aggregator::relay::{GroupingKey, Question, RelayRequest, follow_up_ms};
+use gridsum_aggregator::relay::{GroupingKey, PATIENT_LEFT_MS_MIN, Question, RelayRequest, follow_up_ms};
 use gridsum_aggregator::{Arrival, Asker, RequestId, Seat};
 use gridsum_crypto::dealing;
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::coap::{self, Caller};
+use gridsum_protocol::custody::PADDED_BYTES;
 use gridsum_protocol::datagram::{self, Request, Response, Subject, Wanted};
 use gridsum_protocol::lane::Entry;
 use gridsum_protocol::ticket::TicketKey;
@@ -438,6 +439,14 @@ impl<E: Runtime, A: Copy + std::hash::Hash> DatagramIntake<E, A> {
             self.ingress.services.metrics().note_answers(Answer::Notice(word.notice()), 1);
             self.hints.extend(question.notice_for_now(word, follow_up_ms(admission.backlog_ms())));
         }
+        // A meter probes any later relay first, and gives it little time. One that may be on a mesh does not pad.
+        let is_patient = is_new
+            && wants_custody
+            && !wants_note
+            && self.ingress.relay.is_link_busy()
+            && question.caller.bytes_left() >= PADDED_BYTES
+            && now + PATIENT_LEFT_MS_MIN < admission.cutoff
+            && !admission.was_polled(entry.slot);
         self.requests.push(RelayRequest {
             interval,
             kind: GroupingKey { is_new, line: admission.seat.line(entry.slot) as u8 },
@@ -445,6 +454,7 @@ impl<E: Runtime, A: Copy + std::hash::Hash> DatagramIntake<E, A> {
             tickets,
             wants_note,
             wants_custody,
+            is_patient,
             parked: is_futile.then_some(entry.slot),
             own_ticket: key.short_ticket(&entry.id),
             report: report.filter(|_| is_new && on_time).map(|report| (entry.slot, report.bytes().clone())),

@@ -55,6 +55,7 @@ pub(super) struct RelayHandle {
     answerers: Mutex<BTreeMap<PublicKey, Arc<Answerer>>>,
     lag_ms: AtomicU64,
     sending_ms: AtomicU64,
+    is_link_busy: AtomicBool,
     is_behind: AtomicBool,
 }
 
@@ -67,6 +68,10 @@ impl RelayHandle {
     /// How far the relay's forwards are behind. Its peers' are likely to be too, so a report that has not come may be on its way.
     pub fn lag_ms(&self) -> u64 {
         Some(self.lag_ms.load(Relaxed)).filter(|&lag_ms| lag_ms >= LAG_MS_MIN).unwrap_or(0)
+    }
+
+    pub fn is_link_busy(&self) -> bool {
+        self.is_link_busy.load(Relaxed)
     }
 
     fn answerer(&self, relay: PublicKey) -> Arc<Answerer> {
@@ -201,6 +206,11 @@ impl<E: Runtime> Ingress<E> {
     /// Notes how long receipts wait for the link, which meters must be told too.
     pub(crate) fn note_sending_backlog(&self, backlog_ms: u64) {
         self.relay.sending_ms.store(backlog_ms, Relaxed);
+    }
+
+    /// Notes whether so many requests come that the link has no room to answer each several times.
+    pub(crate) fn note_link_busy(&self, is_busy: bool) {
+        self.relay.is_link_busy.store(is_busy, Relaxed);
     }
 
     fn run_checks(&self, checks: &[Check]) -> Vec<bool> {

@@ -10,6 +10,7 @@ use gridsum_crypto::dealing;
 use gridsum_meter::exchange::Relayed;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::answer::{Answer, Group, Notice, Verdict};
+use gridsum_protocol::custody::PADDED_BYTES;
 use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject, poll_digest};
 use gridsum_protocol::keys::Signature;
 use gridsum_protocol::roster::Class;
@@ -187,6 +188,27 @@ fn only_the_meter_itself_can_ask_for_custody() {
             rig.wait(200).await;
             let [RelayMessage::Forward(forward)] = &rig.relay_messages()[..] else { panic!("one forward") };
             assert_eq!(forward.groups[0].custody == 1, ticketed == 1);
+        });
+    }
+}
+
+#[test]
+fn only_a_meter_that_will_wait_is_held_for_longer_and_only_on_a_busy_link() {
+    // The link is idle; the meter may be on a mesh; it has probed; the cutoff is near; or none of these.
+    for case in 0..5 {
+        play(async move |mut rig| {
+            rig.ingress.note_link_busy(case != 0);
+            let (parcel, keys) = (rig.meters[0].parcel(OPEN, 1).unwrap(), rig.meters[0].ticket_keys());
+            let (payload, ticket) =
+                (Request::envelope(&parcel, keys, Operator(1), 2), keys[0].custody_ticket(&parcel.id(), 2));
+            let bytes = if case == 1 { 0 } else { PADDED_BYTES };
+            let envelope = coap::observe_custody(1, b"token", payload, ticket, bytes);
+            rig.send(STRANGER, &rig.poll(&rig.report(0, OPEN), 1), usize::from(case == 2));
+            rig.send_at(rig.admission.cutoff - if case == 3 { 11_000 } else { 13_000 }, METER, &envelope, 1);
+            rig.wait(HOLD_MS).await;
+            let early = rig.responses(METER).len();
+            rig.wait(1_300).await;
+            assert_eq!((early, rig.responses(METER).len()), if case < 4 { (1, 0) } else { (0, 1) }, "{case}");
         });
     }
 }

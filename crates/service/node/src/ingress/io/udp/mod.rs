@@ -175,6 +175,7 @@ fn read(
                 intake.flush()
             }
             worker.ingress.note_sending_backlog(paced.backlog_ms());
+            worker.ingress.note_link_busy(paced.is_busy());
             stamp.advance(inlets[0].read_until.min(inlets[1].read_until));
             flushed = Instant::now();
         }

@@ -17,11 +17,13 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, vec};
 
-/// What may be sent in a millisecond for each socket, and so for every four cores. On eight, that is seven tenths of the
+/// What may be sent in a millisecond for each socket, and so for every four cores. On eight, that is nine tenths of the
 /// datagrams and half of the bytes that the sizing table asks of the link. The bytes are the receipts of far more readings
 /// than four cores verify. The datagrams are not, so more may go if the link has been seen to bring more.
-const DATAGRAMS_PER_MS: usize = 45;
+const DATAGRAMS_PER_MS: usize = 56;
 const BYTES_PER_MS: usize = 25_000;
+/// A request whose receipt is slow draws about so many: a notice or a note, a further note, and the receipt.
+const ANSWERS: usize = 3;
 /// How much of a pause may be made up for at once. An interface's queue holds one or two thousand datagrams.
 const BURST: Duration = Duration::from_millis(8);
 /// What may wait, beside what is urgent. Meters whose answers are dropped beyond this ask again.
@@ -55,6 +57,8 @@ struct Unsent {
     arrivals: (u64, usize),
     /// The most that have arrived in one second.
     arrivals_max: usize,
+    /// The link is busy before this second.
+    busy_until: u64,
 }
 
 impl PacedSender {
@@ -104,6 +108,12 @@ impl PacedSender {
         (waiting.count / (threads * waiting.datagrams_per_ms(threads))) as u64
     }
 
+    /// Whether more requests have come in this second, or the last, than could have [`ANSWERS`] each.
+    pub fn is_busy(&self) -> bool {
+        let waiting = self.waiting.lock();
+        waiting.arrivals.0 < waiting.busy_until
+    }
+
     /// Queues these without waiting, to be answered when nothing else is to be sent.
     pub fn send_pieces(&self, requests: Vec<PieceRequest<Peer>>) {
         let mut waiting = self.waiting.lock();
@@ -113,10 +123,13 @@ impl PacedSender {
 
     /// Notes that so many datagrams reached the machine at about this time.
     pub fn note_arrivals(&self, arrived_ms: UnixMs, count: usize) {
-        let Unsent { arrivals, arrivals_max, .. } = &mut *self.waiting.lock();
+        let Unsent { arrivals, arrivals_max, busy_until, .. } = &mut *self.waiting.lock();
         *arrivals = (arrived_ms / 1000, 0).max(*arrivals);
         arrivals.1 += if arrivals.0 == arrived_ms / 1000 { count } else { 0 };
         *arrivals_max = arrivals.1.max(*arrivals_max);
+        if arrivals.1 * ANSWERS > 1000 * DATAGRAMS_PER_MS * self.wakers.len().max(1) {
+            *busy_until = arrivals.0 + 2;
+        }
     }
 
     /// Wakes one thread for each [`BURST`] of work that waits.
@@ -269,5 +282,16 @@ mod tests {
         };
         assert_eq!(pace_after(&[(1_000, 80_000), (3_000, 80_000), (2_000, 80_000)]), DATAGRAMS_PER_MS);
         assert_eq!(pace_after(&[(3_999, 120_000), (4_000, 1)]), 100);
+    }
+
+    #[test]
+    fn a_link_is_busy_until_a_whole_second_has_brought_few_requests() {
+        let outbox = PacedSender { waiting: Arc::default(), wakers: Vec::new() };
+        let is_busy =
+            [(1_000, 18_000), (2_000, 19_000), (3_000, 1), (4_000, 1)].map(|(arrived_ms, count)| {
+                outbox.note_arrivals(arrived_ms, count);
+                outbox.is_busy()
+            });
+        assert_eq!(is_busy, [false, true, true, false]);
     }
 }
