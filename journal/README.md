@@ -251,6 +251,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Finds that have no test yet](finds-without-tests.md).
 - [The fault campaign](fault-campaign.md), its [results before the cutoff was exact](earlier-results.md), and [rare failures of the tests](rare-failures.md).
 - [The check of the promises](promise-check.md): real processes that fail under load, judged from the wire, after the fixes below.
+- [The last check of the bad day](the-last-check-of-the-bad-day.md): all its cases on one build, and a second judge with real power cuts.
 - [The promises under faults, through relays](fault-check-relayed.md): power cuts, lost disks and liars with two million meters, and six changes to the simulator's tests.
 - [The limits and suspicions that had never been tried](settled-leads.md), and what came of each.
 - [The limits, judged again](limits-judged-again.md).
