@@ -63,16 +63,31 @@ So 300 to 450 is no change. **Our guesses were wrong:** fewer notes, fewer probe
 **The spread copies lose alone, and gain beside the rest.** Every meter sent its last three at exactly 3, 2 and 1 s before the cutoff, so the link overflowed and idled by turns. In one batch with the other three changes, 30 were lost with the spread, and 92 and 95 without.
 But the last resort repeats its copies at random times anyway, and earlier copies only made more repeats: 31 datagrams, where a fault test allows 30. A sweep has no repeats, so only that is spread. It lost 85, against 152 in the same batch.
 
-**All four together:**
+## Together
 
 | case | before: sent; lost | after |
 |---|---|---|
-| sized | 2.69; none | 1.66; none |
-| slow checks | 3.07; none | 2.46; none |
-| slow links | 8.2; none | 4.1; none |
-| poor | 14.1; 317 | 6.6 to 10.2; **30, 55 and 197** |
+| sized | 2.7; none | 1.7; none, in two runs |
+| slow checks | 3.1; none | 2.5 and 2.6; none |
+| slow links | 8.2; none | 3.7 and 4.1; none |
+| poor, with five million | 4.1; none | 2.1; none |
+| poor | 14.1 and 15.8; **317 and 671** | 6.6, 7.9 and 10.7; **23, 85 and 139** |
 
-The 197 is from the most crowded batch. The other two also had later notes wait 2 s, which made no difference in a pair of runs. With no recount before the cutoff that batch lost 219, and with waits of 15 s at least, 195.
+The 671 and the 139 are from one batch. In each of the first three rows, one later run still had the last resort spread. All runs share one scenario. **So the loss on a poor network falls to about a fifth, and is not gone.** The sized links lost nothing here before either, so these runs do not show that ten million are carried.
+
+With a round trip of 1.5 s for a quarter of the meters, the sized case still sent 1.7. Meters of cc2582cd lost nothing against the new nodes with slow links, nor new meters against its nodes, in one run each with no limit on datagrams.
+
+These were tried on top of the four, in the poor case:
+
+| change | sent; lost | the four alone, in that batch |
+|---|---|---|
+| Later notes wait 2 s. | 6.5; 92 | 6.5; 95 |
+| No recount before the cutoff | 9.5; 219 | 10.2; 197 |
+| A wait on three operators' word lasts 15 s at least. | 9.7; 195 | the same |
+| A node states a lag of 15 s at most, so that it never seems cut off. | 9.2; 302 | 7.9; 85 |
+| **The lag leaves deferred groups out.** | 10.6; **25,** and 9.5; **10** | 7.9; 85, and 6.6; 23 |
+
+**The last loses fewer, and was not taken.** A liar's meter is no longer told that its report may be on its way, so it turns to an honest relay early. But so does every deferred meter. With slow links that sent 5.4 for 3.7, and dropped 18% of the first copies for 8%. It gives up the promise that late forwards draw no second copy, and where datagrams and forwards share one limit it may lose more.
 
 ## The rules
 
@@ -80,3 +95,19 @@ The 197 is from the most crowded batch. The other two also had later notes wait 
   It is held only while requests come at over a third of the pace, and not in a backlog of 3 s, since the hold takes 1.3 s from a slow meter's margin.
 - **A group is deferred** while groups have waited 0.5 s for more than `f` peers' windows. It then gets what later groups leave. The links carry the same bytes, and are never idle for it. Two liars can bring that about only beside one slow honest peer, which every receipt then needs.
 - **The pace** is nine tenths of what the sizing table asks. It had been taken back on a suspicion that answers take room from forwards. These runs cannot show that.
+
+## What is left
+
+- **One fix is left to try:** that last change, on separate machines. It is `PROMPT_LAG=1` in the patch. Whatever else we can think of needs a new message, such as a peer's word that a report is waiting at its relay.
+- None of this has run at full size. Deferred groups may cost lanes more than these runs show.
+- `overload.sh`, 2.4 million a minute and the calm main job were not played again. The hold does nothing in a backlog of checks, so we expect little change in the first and the last.
+
+To play a case, apply the patch and build for release:
+
+```sh
+gridsum-lab scenario --out s --meters 25000 --districts 20 --seed 110302 --interval-s 900 --cutoff-s 60 --window-s 30 \
+    --dying 0 --fault 'kind="lie", nodes=[2,5], strategy="all", at_s=0'
+SCALE=400 LINK=105000 FORWARD_MB_S=11 TRACE=trace gridsum-lab run s --out record --relayed --threads 8 --delay-ms 15
+```
+
+`CHECKS=280000` slows the checks, and `PACE=45 HOLD=900 DEFER=999999 METER=64` turns the four changes off.

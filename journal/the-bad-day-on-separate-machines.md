@@ -76,7 +76,7 @@ What limited it:
 
 **In both pairs the older nodes did better on the waits, and in one on the losses.** Single runs on such machines cannot settle that, but two things of ours may have cost. Custody sends more: in the first ten seconds of five million, a node sent 68,000 datagrams a second, and cc2582cd's 47,000. And the higher pace may have taken room from forwards, so it went back to 90,000. That build has not been played here.
 
-Our wrong guess was that a faster verifier would raise what a machine carries. To try next: fewer notes for a request, fewer probes after a silent relay, and the stall of a slow node's lanes. One machine can show all three, if each node's datagrams are limited in both directions.
+Our wrong guess was that a faster verifier would raise what a machine carries. To try next: fewer notes for a request, fewer probes after a silent relay, and the stall of a slow node's lanes. One machine can show all three, if each node's datagrams are limited in both directions. [The first two were tried](a-full-network.md), and other changes did better.
 
 ## 4. Minutes through relays
 
