@@ -15,6 +15,11 @@ These were written down before any machine was borrowed. Operators are 50 ms apa
 
 All runs follow [the lab's steps](../docs/testing.md#on-many-machines), on virtual machines whose network is a tunnel that uses their own cores. Each is **one run**.
 
+### Asked again, after the fixes
+
+This too was written before machines were borrowed. [The network's fixes](a-full-network.md) were chosen on a copy at one part in 400, which has no long lanes, and separate limits for datagrams and forwards. So questions 3 and 4 are asked again, and one more: does leaving deferred forwards out of the stated lag lose fewer at full size?
+A lost region has now been played with a million meters on 32 cores, which they fill, and lost none. So it is asked of five million. The set-up is that of question 3. A carrier's return needs whole meters and so more machines, which are added only if it loses none on 32 cores.
+
 ## 1. Power cuts
 
 **No reading was lost that was saved or in custody.** The build was 87f39672, with [a patch](../experiments/custody-log.patch) by which the fleet prints each meter that holds five tags. The scenario was
