@@ -13,7 +13,7 @@ use gridsum_protocol::datagram::{GroupVerdict, Relay, Request, Response};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::signed_time::SignedTime;
-use gridsum_protocol::{Hash, Interval, Threshold, coap};
+use gridsum_protocol::{Hash, Interval, Threshold, coap, mailbox, wire};
 use rand_core::SeedableRng;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -52,6 +52,9 @@ enum Step {
     Post(i8, i32),
     Interrupt,
     Transmit,
+    /// A head-end reads the mailbox, with room for so many bytes.
+    ReadMailbox(u16),
+    WriteMailbox(Vec<u8>),
     /// An honest answer to the oldest request, with one byte changed if there is one.
     Answer(Option<(u8, u8)>),
     /// Any payload, under the token of the newest request.
@@ -154,11 +157,35 @@ impl Rig<'_> {
             Step::Interrupt => _ = gridsum_interrupt(meter, now),
             Step::Post(by, wh) => _ = gridsum_post(meter, now, now, close(by), i64::from(wh) >> 15),
             Step::Transmit => self.transmit(),
+            Step::ReadMailbox(capacity) => {
+                let (mut buffer, mut length) = (vec![0; capacity.into()], MaybeUninit::new(0));
+                unsafe {
+                    gridsum_mailbox_read(
+                        meter,
+                        now,
+                        now,
+                        buffer.as_mut_ptr(),
+                        buffer.len(),
+                        Some(&mut length),
+                    )
+                };
+                mailbox::datagrams(&buffer[..unsafe { length.assume_init() }])
+                    .for_each(|it| self.note_request(it.into()));
+            }
+            Step::WriteMailbox(it) => {
+                _ = unsafe { gridsum_mailbox_write(meter, now, now, it.as_ptr(), it.len()) }
+            }
             Step::Answer(change) => self.answer(change),
             Step::Forge(payload) => {
                 let token = self.requests.back().and_then(|request| coap::token(request)).unwrap_or_default();
                 self.deliver(
-                    &[&[0x60 | token.len() as u8, 0x44, 0, 0], token, &[0xff, 2], &payload].concat(),
+                    &[
+                        &[0x60 | token.len() as u8, 0x44, 0, 0],
+                        token,
+                        &[0xff, wire::DATAGRAM_VERSION],
+                        &payload,
+                    ]
+                    .concat(),
                 );
             }
             Step::Junk(datagram) => self.deliver(&datagram),
@@ -170,7 +197,7 @@ impl Rig<'_> {
                 if gridsum_receipt(meter(), Some(&mut receipt)) == GridsumStatus::Ok {
                     let receipt = copy(unsafe { receipt.assume_init_ref() });
                     let receipt: gridsum_protocol::receipt::Receipt =
-                        gridsum_protocol::wire::decode_versioned(&receipt).unwrap();
+                        wire::decode_versioned(&receipt).unwrap();
                     assert!(receipt.verify(&COMMITTEE.1).is_ok());
                 }
             }
@@ -257,20 +284,23 @@ impl Rig<'_> {
                 !unsafe { CStr::from_ptr(to.host) }.is_empty()
                     && datagram.length <= GRIDSUM_DATAGRAM_BYTES_MAX
             );
-            let datagram = copy(&datagram);
-            let report = match coap::read_request(&datagram).unwrap().1 {
-                Request::Report(_, report) => Some(report),
-                Request::Relay(relay) => relay.report,
-                Request::Parcel(parcel) => Some(Report::decode(parcel.report().clone()).unwrap()),
-                _ => None,
-            };
-            if let Some(report) = report {
-                let first = self.reports.entry(report.header().interval).or_insert(report.clone());
-                assert!(*first == report, "a second signature");
-            }
-            self.requests.push_back(datagram);
+            self.note_request(copy(&datagram));
         }
         panic!("it sends without end");
+    }
+
+    fn note_request(&mut self, datagram: Vec<u8>) {
+        let report = match coap::read_request(&datagram).unwrap().1 {
+            Request::Report(_, report) => Some(report),
+            Request::Relay(relay) => relay.report,
+            Request::Parcel(parcel) => Some(Report::decode(parcel.report().clone()).unwrap()),
+            _ => None,
+        };
+        if let Some(report) = report {
+            let first = self.reports.entry(report.header().interval).or_insert(report.clone());
+            assert!(*first == report, "a second signature");
+        }
+        self.requests.push_back(datagram);
     }
 
     fn answer(&mut self, change: Option<(u8, u8)>) {
@@ -307,7 +337,15 @@ impl Rig<'_> {
     }
 
     fn deliver(&mut self, datagram: &[u8]) {
-        unsafe { gridsum_handle_datagram(self.meter.as_mut(), self.now, self.now, datagram.as_ptr(), datagram.len()) };
+        unsafe {
+            gridsum_handle_datagram(
+                self.meter.as_mut(),
+                self.now,
+                self.now,
+                datagram.as_ptr(),
+                datagram.len(),
+            )
+        };
     }
 }
 

@@ -1,4 +1,4 @@
-//! Every engine against `curve25519-dalek`, on encodings and factors of the fuzzer's choosing.
+//! Every engine against `curve25519-dalek`, on encodings, clues and factors of the fuzzer's choosing.
 
 #![no_main]
 
@@ -19,6 +19,19 @@ libfuzzer_sys::fuzz_target!(|input: Vec<([u8; 32], [u8; 32])>| {
     for engine in Engine::available() {
         let elements = engine.decode(&encodings);
         assert!(elements.iter().map(Option::is_some).eq(decoded.iter().map(Option::is_some)));
+        for width in 2..=4 {
+            let rows = &encodings[..encodings.len() / width * width];
+            for clues in [engine.clues(rows, width), numbers[..rows.len() / width].to_vec()] {
+                let (clued, are_points) =
+                    engine.decode_rows(rows, width, &Vec::from_iter(clues.iter().map(Some)));
+                assert!(
+                    are_points.into_iter().eq(elements.chunks_exact(width).map(|row| !row.contains(&None)))
+                );
+                assert!(
+                    clued.iter().zip(&elements).all(|(clued, plain)| plain.is_none_or(|it| it == *clued))
+                );
+            }
+        }
         let elements: Vec<_> = elements.into_iter().flatten().collect();
         let terms: Vec<_> = factors.iter().copied().enumerate().take(elements.len()).collect();
         let public = engine.public_sum(factors.iter().copied().zip(&elements));

@@ -6,12 +6,14 @@ use bytes::Bytes;
 use gridsum_meter::exchange::{Direct, Relayed, Token, ViaGateway};
 use gridsum_protocol::answer::{Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::custody::{CustodyNote, CustodyTag, Outlook};
 use gridsum_protocol::datagram::{Credential, GroupVerdict, Relay, Request, Response};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::{JoinedAcks, Receipt};
 use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::signed_time::{JoinedTimes, Nonces, SignedTime};
 use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::{Hash, Operator, Threshold, coap};
+use gridsum_protocol::{Hash, Operator, OperatorSet, Threshold, coap, mailbox, wire};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use std::sync::{Arc, LazyLock};
@@ -25,10 +27,12 @@ static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| REHEARSAL.sign().u
 
 const TOKEN: Token = *b"fuzz";
 const HINT: Response = Response::Hint { notice: Notice::Pending, wait_ms: 500 };
+const TIME_MS: u64 = 7;
+const OUTLOOK: Outlook = Outlook { backlog_s: 9, second: 5, is_announced: true, is_handed_over: false };
 
 pub fn run(input: &[u8]) {
     let Some((decoder, bytes)) = input.split_first() else { return };
-    match decoder % 4 {
+    match decoder % 6 {
         0 => {
             let response =
                 coap::read_request(bytes).map_or_else(|it| it, |(caller, _)| caller.respond(&HINT));
@@ -58,6 +62,30 @@ pub fn run(input: &[u8]) {
             let cutoff = COMMITTEE.schedule().cutoff(0);
             assert!(is_saved || relayed.poll_timeout().is_some_and(|due| due < cutoff));
         }
+        4 => {
+            let datagrams = Vec::from_iter(mailbox::datagrams(bytes));
+            assert!(datagrams.len() <= mailbox::DATAGRAMS_MAX);
+            assert!(datagrams.is_empty() || bytes.starts_with(&packed(&datagrams)));
+            datagrams.iter().for_each(|datagram| run(&seed(0, datagram)));
+        }
+        // Whatever verifies must be what the seeds' operators signed.
+        5 => match wire::decode(bytes) {
+            Ok(Response::JoinedTimes(joined)) if joined.verify(&COMMITTEE) => {
+                assert!((0..).map_while(|index| joined.get(index)).all(|it| it.1 == TIME_MS))
+            }
+            Ok(Response::FreshTimes(fresh)) => {
+                let Some(root) = fresh.root(&Hash::default()) else { return };
+                for time in fresh.times.iter().map(|it| it.expand(&COMMITTEE)) {
+                    assert!(time.verify_with(&COMMITTEE, Some(&root)).is_none() || time.time_ms == TIME_MS);
+                }
+            }
+            Ok(Response::Custody(note)) => {
+                assert!(
+                    note.tags().filter_map(|it| it.1.verify(&key(), &parcel().id())).all(|it| it == OUTLOOK)
+                )
+            }
+            _ => {}
+        },
         _ => {
             let Ok(parcel) = Parcel::decode(&Bytes::copy_from_slice(bytes)) else { return };
             assert_eq!(parcel.encode(), bytes);
@@ -103,7 +131,23 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let (notice, wait_ms) = (Notice::Pending, 4_000);
     let pending = key().notice_tag(&parcel.id(), credential.counter, notice, wait_ms);
+    let custody = CustodyNote::new(OperatorSet::from_iter((1..=3).map(Operator)), |_| {
+        CustodyTag::new(&key(), &parcel.id(), OUTLOOK)
+    });
+    let times = |root| {
+        let keys = REHEARSAL.operators[..2].iter().map(|it| &it.signing);
+        Vec::from_iter(keys.map(|key| SignedTime::sign_with(&COMMITTEE, key, TIME_MS, root)))
+    };
+    let nonces = Nonces::new(&[Hash::default(), Hash([1; 32])]);
+    let root = nonces.root();
+    let words = [
+        Response::Custody(custody),
+        Response::JoinedTimes(JoinedTimes::new(&COMMITTEE, &times(None)).unwrap()),
+        Response::FreshTimes(nonces.answers(times(Some(&root))).next().unwrap()),
+    ];
+    let others = [seed(3, parcel.encode()), seed(4, packed(&[&to_gateway, &to_relay]))];
     let from_relay = [
+        relay.respond(&words[0]),
         relay.respond(&Response::Notice { notice, wait_ms, tag: pending }),
         relay.respond(&short),
         relay.unlimited().respond(&Response::Receipt(receipt.clone())),
@@ -126,7 +170,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
         to_relay,
     ]);
     let seeds = requests.map(|it| seed(0, it)).chain(responses.map(|it| seed(1, it.unwrap())));
-    seeds.chain(from_relay.map(|it| seed(2, it.unwrap()))).chain([seed(3, parcel.encode())]).collect()
+    let seeds = seeds.chain(from_relay.map(|it| seed(2, it.unwrap()))).chain(others);
+    seeds.chain(words.map(|it| seed(5, wire::encode(&it)))).collect()
+}
+
+fn packed(datagrams: &[&[u8]]) -> Vec<u8> {
+    [wire::DATAGRAM_VERSION].into_iter().chain(datagrams.iter().flat_map(|it| mailbox::part(it))).collect()
 }
 
 fn exchanges() -> (Direct, ViaGateway) {

@@ -7,8 +7,10 @@ use crate::stage::Stage;
 use crate::world::{FOUR, METERS};
 use bytes::Bytes;
 use gridsum_aggregator::{Chunk, Record};
+use gridsum_crypto::dealing::split_clue;
 use gridsum_crypto::pad::Pad;
 use gridsum_node::membership::io::pads::PadCache;
+use gridsum_protocol::report::Report;
 use gridsum_protocol::{Operator, wire};
 use std::fs;
 use std::sync::LazyLock;
@@ -31,7 +33,9 @@ pub fn run(input: &[u8]) {
             (0..3).for_each(|_| stage.step());
         }
         1 => {
-            drop(gridsum_protocol::report::Report::decode_all(Chunk(Bytes::copy_from_slice(bytes)).reports()))
+            let chunk = Chunk(Bytes::copy_from_slice(bytes));
+            let reports = chunk.reports().map(|it| it.slice_ref(split_clue(&it).0));
+            drop((Report::decode_all(reports), chunk.stride(), Chunk::stubs(&[(chunk, 1)])))
         }
         2 => drop(wire::decode_versioned::<Vec<Vec<Pad>>>(bytes)),
         _ => {
@@ -55,5 +59,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     ];
     seeds.extend((1..=node.ledger.len()).map(|length| seed(0, wire::encode(&node.ledger[..length]))));
     seeds.extend(node.spool.values().map(|chunk| seed(1, &chunk.0)));
+    let clued = [FOUR.crowd[0].bytes(), &[1; 32][..]].concat();
+    seeds.push(seed(1, [&(clued.len() as u16).to_le_bytes(), &clued[..]].concat()));
     seeds
 }

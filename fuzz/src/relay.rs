@@ -42,7 +42,7 @@ enum Step {
         is_next_interval: bool,
         line: u8,
         has_report: bool,
-        /// A bit each for a note, for custody and for being parked.
+        /// A bit each for a note, for custody, for being parked and for patience.
         wants: u8,
         padding: u8,
     },
@@ -192,6 +192,7 @@ impl Stage {
                         tickets,
                         wants_note: wants & 1 != 0,
                         wants_custody: wants & 2 != 0,
+                        is_patient: wants & 8 != 0,
                         parked: (wants & 4 != 0).then_some((from % SLOTS) as u32),
                         own_ticket,
                         report,
