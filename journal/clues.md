@@ -55,3 +55,33 @@ The meters sent within 8 s, or 5 s in the third row. No run lost an early readin
 | 170 | AVX2 | 233 to 236 | 92 to 83 | 36 to 32 | 0.36 to 0.32 |
 
 These are noisy, since the cores were nearly full too, and repeats make up much of the bytes. They show no loss on a full link beyond that noise. Clues that are never left out were not measured.
+
+## On a saturated machine
+
+With AVX2 on 32 full cores, [the main job](where-things-stand.md) took 1.04 of cc2582cd's CPU, though the verifier alone takes 0.75.
+`scripts/benchmark-cores --cores 8 --meters 6000000` missed too. These are three runs each in turn, with AVX2:
+
+| | cc2582cd | c4fb7f8c | ratio of medians | must |
+|---|--:|--:|--:|--:|
+| CPU, µs a reading | 30.0, 26.5, 37.9 | 24.2, 29.5, 30.9 | **0.98** | 0.75 |
+| steady readings a second, thousands | 267, 298, 199 | 310, 235, 213 | 0.88 | |
+| peak bytes a meter | 498, 495, 499 | 505, 499, 498 | 1.00 | |
+| seconds that the host withheld | 8, 0, 128 | 2, 53, 144 | | |
+
+The three undisturbed runs give 0.81 to 0.91, which still misses. And in one run of 250,000 meters on four cores, only 54, 44 and 52% of three nodes' stored reports had a clue, though no link was full.
+
+**The rule of 500 ms loses them, and the reader's haste does not.** A peer whose cores are full confirms forwards late, so its window closes as if the link were full. Of about 32,000 flushes in a run, 13 to 48 were in haste.
+
+We played 312,000 meters on five shared cores of a Zen 5, with AVX2 forced, `--threads 8`, a sharp burst of 30 s and a cutoff of 45 s. Every run passed the check. Each column was played in turn, within a few minutes.
+
+| | µs a reading: first | under `perf` | third | fourth | fifth | checks that had a clue, % | receipts' p99, s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| cc2582cd | | 45.7 | 51.7 | 49.1 | | | 15 to 19 |
+| as it is | 44.3 | 43.3 | 43.6 | 39.2 | 49.4 | 74 to 92 | 11 to 14 |
+| clues are never left out for the window | 43.2, and with no haste | | 38.3 | 37.3 | | 97 to 99 | 9 to 18 |
+| they stay while the relay's checks are further behind than the group | | | | | 49.8, 49.6, 48.3 | 86 to 94 | 14 to 16 |
+
+- **The 1.04 did not come back.** The three pairs give 0.95, 0.84 and 0.80. One build took from 39 to 49 µs as the machine's other load changed, and the runs behind the 1.04 spread as widely. So no regression is shown, but none is ruled out at two million.
+- **Half of the CPU is not the checks.** In the profile the jobs went from 23.3 µs to 19.8, and the datagrams' readers, which make the clues, from 2.7 to 2.8. The round, the relay and the senders did not gain either. That half is larger here than in the main job, since more of it is fixed.
+- **Lost clues explain little.** A clue spares 3.5 µs, so to lose half costs 1.8 of about 49, or 4%. Never leaving them out gained 2, 12 and 5% in single pairs, which is within that noise. It would cost a full link 8%, and [forwards were the limit](the-bad-day-on-separate-machines.md#with-the-speed-work-on-other-machines) at ten million.
+- **The rule that tells cores from links gained nothing that we could measure.** It is in [a patch](../experiments/clues-in-a-backlog.patch), has no test, and was not played on a full link.

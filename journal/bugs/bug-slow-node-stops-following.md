@@ -10,7 +10,8 @@
 - **A round trip took about a second.** Ids wait for their author's disk, and then behind its forwards.
 - **It brought too little.** A lane whose debt had reached 32,768 was asked for one batch, although it was followed regardless, since three peers had gone further. Any other was asked for 131,072 entries, which is 0.4 s of that burst. And one author was asked at a time, liars included.
 
-**Reproduced** in [the model of load](../simulator.md#the-model-of-load), changed to stand for ten million meters over 30 s. Two liars `shun`, and a third operator is 0.5 s away each way and is never sent a share of the reports. Every figure is one run. `all` cannot be played there, since the model multiplies its junk by the scale.
+**Reproduced** in [the model of load](../simulator.md#the-model-of-load), changed to stand for ten million meters over 30 s. Two liars `shun`, and a third operator is 0.5 s away each way and is never sent a share of the reports. Every figure is one run. Under `all` the model published nothing, with or without the fix, and near operators stalled too. We put that down to its junk, which the model scales to 40 GB, and did not trace it.
+Real processes with 500,000 meters over 40 s, `all` and the same delay did not show the stall. We infer that at that rate no debt reaches its limit.
 
 | that operator lacks | behind a lane at worst, s: before | after | close, s: before | after |
 |---|--:|--:|--:|--:|
@@ -44,7 +45,7 @@
 | **The fix.** | **2.8 (11%)** | **32** | **14** |
 
 **Tests.** `it_keeps_following_its_peers_lanes_meanwhile_even_from_a_second_away` was 25 s behind and closed in 39. It is now 11 s behind, and closes in 9.
-`late_lanes_that_are_far_behind_the_stored_reports_neither_wait_for_the_turn_nor_hold_it` has the rule.
+`late_lanes_that_are_far_behind_the_stored_reports_neither_wait_for_the_turn_nor_hold_it` has the rule, and fails without it.
 
 **Cost.** Lanes that catch up together ask for the same ids: 5 bytes a reading in all with 11% lacking, and 21 with two sevenths. No close on a narrow link changed, nor did its bytes with uploads that come in order.
 With datagrams it takes 2 bytes a reading more. A review asked for 450 Mbit/s too, which carries most of the burst. There scattered uploads take 2 more, and datagrams 4 more, or 22 beside `shun`, of which 5 are ids.
