@@ -69,7 +69,7 @@ The run before ended 900 s after its last cutoff, and the others after 300 s. Ne
 
 The last build has that, and its gateway sends no receipt in a full link's window. It was played for four intervals on the same two seeds, again beside a compiler. The cells of 1,000 lost 8, 30, 26, 2 and 8, 1, 18, 18, and those of 500 lost 5 to 29. So holding the receipts back has shown no gain on real processes. Questions took 16 and 17%. Of the first three intervals' 8,950 readings, 19 had no answer when the runs ended, 60 s after the last cutoff. No run of twelve intervals has been made with these changes.
 
-**The quiet time is mended, and the must of 0.5% is still missed.** No meter asked for the time in a window. But the window [loses readings by itself](bugs/bug-full-cell-loses-to-bunching.md), and more than the model's does.
+**The quiet time is mended, and the must of 0.5% is still missed.** No meter asked for the time in a window. But the window [loses readings by itself](bugs/bug-full-cell-loses-to-bunching.md), and more than the model's does. [That has been mended in part since.](bunching.md)
 
 
 ## What was not built

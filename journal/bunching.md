@@ -88,4 +88,16 @@ If all meters of such a cell send within 8 s, that model loses 33%, and lost 41%
 
 ## On real processes
 
-See below.
+These are `scripts/benchmark mesh --trials cell-37`, with a rotation, a liar and a dead operator, but fewer than its twelve intervals. Three committees and a compiler shared three cores. *After* is a debug build with the first three changes, from before the review's repair. Lost are living meters' readings.
+
+| | seed | lost of 1,000 in each interval | of 500 | datagrams a reading | questions |
+|---|--:|---|---|--:|--:|
+| 968bdc65 | 21 | 3, 10, 1 | 36, 10, 23 | 2.8 | 23% |
+| after | 21 | 0, 0, 0, 0, 0, 1, 1, 0, 0 | 15, 13, 0, 2, 0, 1, 0, 12, 3 | 2.1 | 16% |
+| after | 22 | 0, 2, 0, 0, 0, 0, 1, 0, 0 | 4, 3, 0, 0, 13, 5, 5, 13, 3 | 2.1 | 16% |
+
+The last two columns include the 900 s after the last cutoff, which weigh more in the shorter run.
+
+**The cell of 1,000 meets the must of 0.5%, with no growth,** and misses the aim of none. The cell of 500 loses 1.0% on average, and was over 0.5% in 11 intervals of 18. That is more than the model's 0.41%, and we did not find why. A capture of one window showed only parcels, probes and their answers, and three early receipts.
+
+All three records still fail the check, since [a few receipts come too late](bugs/bug-lost-receipt-waits-on-full-cell.md). `cell-50` was not played again. Its link is not full, so only its message ids have changed.
