@@ -66,6 +66,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Skipping the history](skipping-history.md), so that a wiped node takes part at once.
 - [Salvaging a list from the totals](salvaging-a-list.md).
 - [One root across an upgrade](one-root-across-an-upgrade.md).
+- [Upgrading from cc2582cd](upgrading-from-cc2582cd.md): a running committee, its stored files and its old clients, by the changelog's steps.
 - [Clocks](clocks.md): one monotonic runtime, and when to believe a jump.
 - [A limit on open rounds](round-limit.md), whatever the notice.
 - [Two contracts of Commonware](commonware-contracts.md) that the node bent.
