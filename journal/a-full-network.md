@@ -98,9 +98,9 @@ These were tried on top of the four, in the poor case:
 
 ## What is left
 
-- **One fix is left to try:** that last change, on separate machines. It is `PROMPT_LAG=1` in the patch. Whatever else we can think of needs a new message, such as a peer's word that a report is waiting at its relay.
-- None of this has run at full size. Deferred groups may cost lanes more than these runs show.
-- `overload.sh`, 2.4 million a minute and the calm main job were not played again. The hold does nothing in a backlog of checks, so we expect little change in the first and the last.
+- [At full size](the-bad-day-on-separate-machines.md#with-the-networks-fixes), five million and the minutes now lose none. **Ten million lose as many as before.**
+- That last change, which is `PROMPT_LAG=1` in the patch, lost 3.1% there for 4.7%, and was left out again. Whatever else we can think of needs a new message, such as a peer's word that a report is waiting at its relay.
+- `overload.sh` was not played again. The hold does nothing in a backlog of checks, so we expect little change.
 
 To play a case, apply the patch and build for release:
 

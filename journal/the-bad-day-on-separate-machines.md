@@ -43,7 +43,49 @@ No operator lied in this run, and the time to totals is unknown, since the obser
 
 ## 2. Outages at five million meters
 
-**Not played.** The same events have not yet been played as large as one machine allows, which comes first. And five million meters already lose readings beside two liars with no outage, as the next table shows.
+### On one machine first
+
+Both events were played on 32 cores, with shorter intervals, so that several runs fit in an hour. The new fleet sent from 100,000 addresses, and cc2582cd's from one.
+
+**A lost region,** with a million meters over 30 s, three intervals of 70 s and seeds 110411 to 110413. Operator 4 lied throughout, 1 was down from the start, 2 and 6 went 10 s into the first burst, and 6 lost its disk. All returned 5 s before the third close. The builds took turns on a quiet machine with AVX2, and all six records passed the check.
+
+| | cc2582cd | 968bdc65 |
+|---|--:|--:|
+| on-time readings lost | none | none |
+| the live interval, s after its cutoff | 9.2, 6.9, 1.2 | 0.2, 0.6, 0.3 |
+| from the return to the last delayed total, s | 71, 68, 63 | 52, 58, 54 |
+| datagrams sent for a reading | 17.1, 16.7, 16.0 | 12.1, 13.5, 12.2 |
+| the fleet's worst lag, ms | 30 | 582 to 717, which is over its own limit of 250 |
+
+**A carrier's return,** with 500,000 whole meters on untold backhauls of 5,000 bytes a meter, two intervals of 120 s, a liar, and a dead operator from 100 s on. Half return 15 to 25 s after the second close, with one older reading each.
+
+| | cc2582cd, three runs with AVX2 | 85757a8f, one run with IFMA |
+|---|--:|--:|
+| on-time readings lost | 82 to 86, all of dying meters | none |
+| receipts' p99, s | 31 | 14 |
+| datagrams sent for a reading | 3.5 | 2.0, and **5.6 more** for the time and handovers |
+| the last older reading has its answer | within 100 s of the return | **about 930 s after it** |
+
+The questions' 5.6 are of nine intervals, since the run went on until the last answer. [That wait is a bug](bugs/bug-old-receipts-wait-for-quiet-time.md). Three runs of 968bdc65 left no record, since we had given each only 420 s. From 190 s on, the one run shared its machine with other tests.
+**Backhaul with power, and the cells, were played only with thousands of meters.**
+
+### On separate machines
+
+This was 85757a8f on [the third set](#with-the-networks-fixes), with five million meters over 30 s and intervals of 300 s.
+
+**A lost region cost no living meter a reading, and the next interval met its deadline. But 1,051 dying meters' readings were lost, so the must is missed,** and the record fails that one rule. The faults were as above, with the return at 295 s and seed 110442.
+
+| interval | listed | totals |
+|--:|--:|---|
+| the stalled one | 4,996,730 | 145 s after the return |
+| the live one | 4,995,697 | 16 s after its cutoff |
+
+All 1,051 were of the live interval. A dying meter sends once, and the links were then full of polls for the stalled interval: meters sent 25 datagrams for a reading. That is [the same bug](bugs/bug-late-forwards-fill-network.md) by inference, since no datagram was traced.
+These meters were not whole, so each polled for its old reading beside its live one, which a real meter's single sender would not. The stall lasted one interval. The wiped operator was not needed, and finished the live interval 77 s after its cutoff.
+
+**A carrier's return lost about 3.5% of the interval, so the bad day's one number is missed.** Fourteen machines played the whole meters, with the faults as above and seed 110443. The interval had five million readings, of which 16,637 were dying meters', and the nodes certified 4,818,525. Its totals came 7 s after the cutoff.
+
+From the return until the cutoff each honest operator took 72,000 to 104,000 datagrams a second and sent up to 126,000, which is all that these links carry. So we infer that it is the full network again. Districts are uneven and are not split, so at least one of the meters' machines was nearly out of cores, and that may have added to it.
 
 ## 3. Ten million meters
 
@@ -83,9 +125,30 @@ What limited it:
 
 Our wrong guess was that a faster verifier would raise what a machine carries. To try next: fewer notes for a request, fewer probes after a silent relay, and the stall of a slow node's lanes. One machine can show all three, if each node's datagrams are limited in both directions. [The first two were tried](a-full-network.md), and other changes did better.
 
+### With the network's fixes
+
+**Five million are now carried beside two liars, and ten million are not.** A third set of the same size played these, with new seeds. Its tunnel gave each operator about 100,000 datagrams a second and 750 Mbit/s, where the sizing table asks for 125,000 and 2 Gbit/s.
+
+| meters over 30 s | build | withheld | on-time readings lost | cutoff to totals, s | receipts' p99, s | datagrams sent for a reading |
+|---|---|--:|--:|--:|--:|--:|
+| 5 million | 85757a8f | 39% | **none,** and it passed the check | 1.0 | 18 | 1.9 |
+| 7.5 million | the same | 44% | about 5% | 3.4 | 94 | 5.7 |
+| 10 million | the same | 30% | 4.7% | 9.4 | 88 | 9.3 |
+| the same seed | with deferred forwards left out of the lag | 20% | 3.1% | 4.7 | 79 | 7.0 |
+| the same seed | 968bdc65, before the fixes | 24% | 4.4% | 15.2 | 114 | 13.3 |
+
+The row of 7.5 million is from the fleet's summary and a node's log. We ended its check too soon, and machines were added during the run. In the rows of ten million, the meters' machines lost up to 59%, and sent up to 4 s late.
+
+**At ten million the fixes cut the waits and the datagrams, and not the loss,** where the small copy had promised a fifth. The forwards of 333,000 reports a second need about 1.1 Gbit/s, so these links could not carry them in any order. Honest machines had 6 to 30% of their cores idle, and 25 GB free.
+So a network that meets the table is still untried, and nothing says that it would carry ten million.
+
+**The other lag lost a third fewer, and was still not taken.** That is one run, on the calmest hosts of the three, and it failed the check too. It gives up the promise that late forwards draw no second copy, and on the small copy it sent half as many datagrams again where nothing was being lost. It is the first thing to try on a better network.
+
 ## 4. Minutes through relays
 
-**They still lose readings beside two faults.** c205d171 played three minutes of 2.4 million meters on the second set, sent over 10 s, with a cutoff of 20 s and seed 110303. Operator 2 lied throughout, and 6 was killed 3 s into the second burst, for 47 s.
+**85757a8f lost none, and passed the check,** on the third set with seed 110444 and the faults below. Totals came 7.2, 4.0 and 0.5 s after the cutoffs, where 10 are allowed. Meters sent 4.2 datagrams a reading, and receipts' p99 was 30 s. Hosts withheld up to 54%.
+
+**Before the network's fixes they lost readings beside two faults.** c205d171 played three minutes of 2.4 million meters on the second set, sent over 10 s, with a cutoff of 20 s and seed 110303. Operator 2 lied throughout, and 6 was killed 3 s into the second burst, for 47 s.
 
 | minute | faults | listed of 2.4 million | cutoff to totals, s |
 |--:|---|--:|--:|
