@@ -36,21 +36,29 @@ A second feed, a second auditor, `totals --follow` and Python's `follow` stayed 
 
 ## Results
 
-This is one run, with `--interval 4 --cutoff 9 --seed 1`. Its restart came in a burst, with three intervals open, and took 3.7 s. That is harder than the changelog asks.
+Two runs were played to their end. The second follows the changelog. The first is harder, and had an earlier first rotation and a `node --check`.
 
-| | |
-|---|--:|
-| readings with a receipt that says `saved` | 15,744 of 15,744 |
-| totals that equal the plain readings, by the old and the new `totals`, and at each operator | 384 of 384 |
-| wrong or missing figures in both feeds, MQTT, and the old followers | 0 |
-| old totals, invoices and reconciliation, before and after | the same bytes |
-| invoices' figures that equal the plain readings, in each week | 228 of 228 |
+| | first | second |
+|---|--:|--:|
+| interval, cutoff and seed | 4 s, 9 s, 1 | 9 s, 5 s, 2 |
+| the nodes' restart | in a burst, with three intervals open | after a total |
+| from SIGTERM until all were started | 3.7 s | 3.1 s |
+| readings with a receipt that says `saved`, of 15,744 | all | all but 12 |
+| the same from the upgrade on | all | all |
+| totals that equal the saved readings' sum, by the old and the new `totals`, and at each operator | 384 of 384 | 384 of 384 |
+| wrong or missing figures in both feeds, MQTT, and the old followers | 0 | 0 |
+| old totals, invoices and reconciliation, before and after | the same bytes | the same bytes |
+| invoices' figures that equal the plain readings, in each week | 228 of 228 | 228 of 228 |
+
+**The 12 were late, long before the upgrade.** They are the three polled meters' readings 7, 8, 9 and 13, whose receipts say so. Both runs shared the two cores then, and the head-end starts Python for each reading, so it probably missed the cutoff of 5 s. None was late once the first run had ended. A third run, with intervals of 8 s, was stopped early, since it showed the same on full cores.
+
+Just after the second run's upgrade, the new `audit` was run by hand on intervals 65 to 69, which old nodes had stored. All passed.
 
 The new version also audited an old bundle, and found old receipts on their list. The old `audit`, `export` and `history`, and the old Python's `audit`, passed after the second rotation. The old `audit` passed a new bundle. An upgraded meter confirmed its invoices of both weeks. Neither auditor's record had a failure, or a gap after its start.
 
 The judge names three commands that exit with 1, and rightly. Both monthly reports lack the intervals before the auditors began. Python's audit of interval 45 comes after its reports were pruned, since such short intervals keep only eight.
 
-A restarted meter logged once that an interval gets no reading, though none lacked one. The script gives it the last row a second time, which is the likely cause.
+In the first run, each restarted meter logged once that an interval gets no reading, though none lacked one. The script gives it the last row a second time, which is the likely cause.
 
 ## What the changelog lacked
 

@@ -18,4 +18,4 @@ In the first, the old totals came at 900 s, and the live interval's cutoff at 96
 1. Let a meter that knows of no link ask as soon as its live reading has had a prompt answer. [Untold meters on a full link](bug-untold-meters-learn-late.md) may then lose readings, so play those.
 2. Ask about all old readings in one request. That changes the wire format, and does not cure the wait for the first.
 
-**Test.** `after_an_outage_an_old_receipt_comes_within_a_minute` is expected to fail. It has the wait for the quiet time, and not the queue behind it.
+**Test.** `after_an_outage_an_old_receipt_comes_within_a_minute` is expected to fail. It has the wait for the quiet time, and not the queue behind it. In that world the receipt came after 79, 86, 153 and 550 s, with cutoffs of 30, 60, 110 and 300 s.

@@ -6,7 +6,7 @@
 
 **Cause.** Of the readings that can no longer count, `next_reading` in `device/mod.rs` takes the newest, and `has_place_for` gives an older one no place beside it. The older one gets a turn only when the meter gives the newer up, after three minutes. With short intervals that never happens: each live reading displaces the stuck one, which is then chosen again with new patience.
 
-By reading, intervals of 15 minutes leave time to give up, so each stuck interval costs the older ones three minutes. That was not played.
+Intervals of 5 or 15 minutes leave time to give up. In the test's world, the older receipt then came 215 s after the next close, and not 35 s.
 
 **Fix to try.** Let old readings take turns, with the one that was tried least recently first. `settle` clears the list of deferred readings at every receipt, so that list cannot hold the order as it is.
 
