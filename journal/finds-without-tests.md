@@ -2,6 +2,11 @@
 
 The loss on a full network now has [its entry](bugs/bug-late-forwards-fill-network.md) and its expected failure.
 
+These break M2, and lose no reading:
+
+- **A meter that returns from an outage can lose over half of its time before it asks an honest relay.** It seems to wait for a new moment, in the first half of the time left, and a faulty relay's turn comes on top. [The last check](the-last-check-of-the-bad-day.md#what-broke) saw 18 and 11 such meters in `bad-day-carrier` and `bad-day-power`, and a trial 24.
+- **Two lying relays can cost 8 to 14 s on a wide link, when the cores are busy.** That check saw 6 such meters in each of `campaign-lie-ack-and-drop-relayed-1` and `campaign-lie-censor-relayed-1`. The cause is not known.
+
 These are leads, and were not shown twice:
 
 - With two hung operators and an overdue interval, an auditor takes 20 to 30 s for each interval.

@@ -6,6 +6,7 @@
 A backlog of other reports no longer matters. What does is a holder that is stopped or cut off, or has more lone reports than can be checked and fetched in the wait.
 It needs one job to check them and one to read them for a peer, or three for that beside two liars.
 A committee that is starved as a whole does the same. In [the check of the promises](../promise-check.md#on-starved-cores) all seven lanes ended 18 to 26 s after the cutoff, and four lone readings missed the seals by under a second.
+In [the last check](../the-last-check-of-the-bad-day.md#what-broke), nearly full cores and a holder half a second away left out 252 in `far-rush`.
 
 **Cause.** The wait for a peer that says that it is still checking has an end.
 
