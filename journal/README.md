@@ -263,6 +263,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Secrets in logs](secrets-in-logs.md): a search, and eight planted leaks.
 - Reviews by others than the authors: [cryptography](cryptography-review.md), [amendments and late changes](second-review.md),
   [a second implementation](second-implementation.md), [a newcomer](newcomer.md), and [outside readers of the code](outside-readers.md).
+- [A newcomer's afternoon](a-newcomers-afternoon.md): an internal review of the map of the code, of edits to tests, and of the README's commands.
 - [Attacking the meter's exchange](attacking-the-exchange.md): liars that time their answers, notes that are copied or taken back, and the rewritten tests of its timers.
 - [Attacking the close and the links](attacking-the-close.md): two ways in which a shorter wait left out a lone reading.
 - [Attacking the recovery](attacking-recovery.md): the shelf, the skipping of history, countersigning and `restore`.

@@ -875,3 +875,19 @@ An internal review that wrote none of these read each of them.
 | `no_changed_or_endless_answer_is_believed` | It lost the line for a download into memory, which is gone. The one download that is left is still asserted. |
 | `test_the_system_names_the_district_that_its_total_lacks`, and the feed's unit test of a hamlet | They demanded `partial` beside a hamlet, which [is now `good`](estimates-in-the-feed.md). The hamlet must still be named, and new tests demand another flag in each kind of outage. A reviewer who did not write the change checked this and the next. |
 | `a_command_that_follows_totals_goes_on_without_margins_while_a_new_roster_cannot_be_had` | It withheld the first roster, which is now read only once. It withholds the changes, and asserts the same. |
+
+## With the shared launchers and the full cells
+
+[An internal review](a-newcomers-afternoon.md) that wrote none of these read each of them.
+
+| test | what became of it |
+|---|---|
+| `all_its_meters_have_followed_when_the_notice_ends` | **Deleted** by b3d0ca4f, with the model gateway's demand that each parcel be for the committee in charge. No reason was given. Both are back, and [it is expected to fail](bugs/bug-last-meter-misses-handover.md). |
+| `a_false_declaration_of_drift_dates_readings_for_a_day_at_most` | **A lighter workload** since the same commit: its uptime gains 0.1%, and not 1%. With 1% the meter refuses a reading before the day is over, which is the safe side, but then the test cannot show the day's bound. It stays as it is. |
+| the trial in the gateway's `pacer/tests.rs` | **Slightly weaker** since 026e46a9. It lets empty acknowledgements through, and with them any datagram to a meter that does not decode. |
+| the model gateway in `bad_day.rs`, since 748fc061 | It holds, shares out and drops receipts as the real pacer does. No limit or seed changed. |
+| the proof of the limbs, since ce99c714 | It skips only `transpose_words`, which it never claimed. But tests reached that through the fastest engine alone. `every_engine_transposes_a_square_of_words` is **added**. |
+| those that 8f671b13, 3a4be001, 37e10090 and 836af21b moved onto shared launchers and fixtures | As strict. |
+| the lab's week, since 13970910 | It waits for one more thing before its meters ask, and demands the same. |
+| `a_waker_ends_a_wait` | Deleted by 9947f361, with the code that only it called. |
+| those that 9ba5fafa and d0862c48 touched | They gained fields and measures, and lost nothing. |

@@ -228,3 +228,15 @@ fn factors_are_scalars() {
         assert_eq!(ours.map(Factor::to_bytes), theirs.map(|scalar| scalar.to_bytes()));
     }
 }
+
+/// Its callers take only the fastest engine, and the proof of the field leaves it out.
+#[test]
+fn every_engine_transposes_a_square_of_words() {
+    let word = |row: usize, column: usize| (16 * row + column) as u32 * 0x0101_0101;
+    for engine in Engine::available() {
+        let mut columns = Vec::new();
+        engine.transpose(|row| std::array::from_fn(|it| word(row, it)), |_, it| columns.push(*it));
+        let expected = (0..16).map(|it| std::array::from_fn(|row| word(row, it)));
+        assert_eq!(columns, Vec::<[u32; 16]>::from_iter(expected), "{}", engine.name());
+    }
+}
