@@ -237,6 +237,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [The simulator](simulator.md): six bugs that it found.
 - [Cheap mutants](cheap-mutants.md): one shared build, and a search among seeds that are alike.
 - [What the simulator missed](what-the-simulator-missed.md): five planted bugs, accidents below the links, and 1,500 mutants.
+- [Seeds, mutants and fuzzers](seeds-mutants-and-fuzzers.md) on the final build: two bugs, and a proof of custody.
 - [A proof](proof.md), and keeping it true of the code.
 - [Modelling changes, and attacking them](attacking-changes.md): a home read with an innocent approval, and three ways to stall.
 - [Attacking changes again](attacking-changes-again.md): homes left behind by an approval, pads given to the wrong meter, and padded cards.

@@ -65,7 +65,8 @@ pub fn run(input: &[u8]) {
         4 => {
             let datagrams = Vec::from_iter(mailbox::datagrams(bytes));
             assert!(datagrams.len() <= mailbox::DATAGRAMS_MAX);
-            assert!(datagrams.is_empty() || bytes.starts_with(&packed(&datagrams)));
+            assert!(datagrams.iter().all(|it| it.len() + 2 <= mailbox::PART_BYTES_MAX));
+            assert_eq!(Vec::from_iter(mailbox::datagrams(&packed(&datagrams))), datagrams);
             datagrams.iter().for_each(|datagram| run(&seed(0, datagram)));
         }
         // Whatever verifies must be what the seeds' operators signed.

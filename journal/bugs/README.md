@@ -81,6 +81,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [forgetful-anchor-waits](bug-forgetful-anchor-waits.md): a node waits if its anchor has restarted too.
 - [fork-blocks-recovery](bug-fork-blocks-recovery.md): a liar's fork can keep a node with a lost disk from recovering.
 - [returning-lost-disk-is-silent](bug-returning-lost-disk-is-silent.md): a node that returns without its data does not answer rebooted peers.
+- [simulator-inherits-no-time](bug-simulator-inherits-no-time.md): seeds fail if simulated processes restart during a jump of the clocks.
 
 ### Limits
 
@@ -191,6 +192,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md): a stranger can put off the end of admission at a node that lacks pads.
 - [full-cell-loses-to-bunching](bug-full-cell-loses-to-bunching.md): a small cell with room for little but parcels loses some until its meters have settled.
 - [held-meter-gives-way](bug-held-meter-gives-way.md): on a full link, two liars can keep a meter from asking anyone else.
+- [last-resort-spins](bug-last-resort-spins.md): a meter that hears its first holder in an early last resort asks without a pause.
 - [late-forwards-fill-network](bug-late-forwards-fill-network.md): when forwards cannot keep up, meters' probes and copies push out other meters' readings.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md): datagrams that outgrow a paused node's socket are lost.
 - [lost-receipt-waits-on-full-cell](bug-lost-receipt-waits-on-full-cell.md): on a full cell, a meter whose receipt is lost can wait over a quarter of an hour for it.

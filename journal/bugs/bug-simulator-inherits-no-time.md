@@ -1,0 +1,20 @@
+# Seeds fail if simulated processes restart during a jump of the clocks
+
+**Open.** On 85757a8f, 7 of [700 fresh seeds](../seeds-mutants-and-fuzzers.md) with accidents failed. None broke a rule on readings, totals or privacy before it was stopped.
+
+| seed | rule | on cc2582cd | with the time inherited |
+|---|---|---|---|
+| 2520000374, 2520000451, 2520000550 | `liveness` | fails | passes |
+| 2520000629 | `liveness` | fails | `cutoff`, by a day |
+| 2520000169 | `cutoff` | fails, by `liveness` | passes |
+| 2520000490 | `cutoff` | passes | passes |
+| 2520000433 | `cutoff` | passes | `cutoff`, by an hour |
+
+**Cause.** A real process [inherits the time](bug-restarts-confirm-jump.md) through a file, and simulated hosts have none. So to their clocks each restart is a boot, and **the simulator has never played inheritance.**
+
+- In the first five, all restart with clocks 15 minutes behind, and keep that time. Real machines that boot so would too, which is [a limit](bug-boots-follow-jump.md).
+- In the last two, a restarted node has too few peers with right clocks. Since 96ec8266 it then keeps admission open, and the judge does not know that rule. By our reading it still stamps reports by its own clock, so none that is late gets in.
+
+**Tried.** [A patch](../../experiments/simulated-inheritance.patch) keeps the time in memory, and gives the last column. The two that are left are late by about the size of their jumps. So the judge probably goes by the wall clock, where the node rightly goes by the inherited time. That is not confirmed, and no other seed was played with the patch.
+
+**Test.** The expected failure is in `tests/test_simulator.py`.
