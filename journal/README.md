@@ -158,6 +158,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [The new data path on separate machines](separate-machines.md): receipts, eight million meters, streets, minutes and power cuts on seven machines of 8 cores.
 - [The bad day on separate machines](the-bad-day-on-separate-machines.md): power cuts, outages, ten million meters and minutes, with custody.
 - [The curve, once more](the-curve-again.md): its roofline with AVX2, a quarter saved, and a cheaper fleet.
+- [Timing the final build](the-final-timing.md): the main job against cc2582cd and the baseline, with every run.
 - [A lean verifier](lean-verifier.md): shares as integers, verdicts signed side by side, and the joint check that stays an experiment.
 - [Clues](clues.md): one number from the relay in place of three square roots.
 - [Moving to wire format 4](upgrade-to-format-4.md): why a node refuses old reports, and a meter retires old readings.

@@ -1,20 +1,22 @@
 # Where things stand
 
 This is the state of version 0.3.0, which is not yet released. The target is the bad day: outages and overloads that cost no reading, and twice the meters on a machine.
-[The state at cc2582cd](where-things-stood-at-cc2582cd.md) has the earlier targets. **Neither is met. The outages have been played only with thousands of meters, and a machine carries no more than it did.**
+[The state at cc2582cd](where-things-stood-at-cc2582cd.md) has the earlier targets. **Neither is met. Outages cost no reading with up to a million meters, but do with five million. A machine carries five million, as it did.** The last runs and checks were of 85757a8f, and no product code has changed since.
 
 ## The worst first
 
-- **Ten million meters are not carried beside two liars.** [Four runs on separate machines](the-bad-day-on-separate-machines.md) lost 1 to 18%, and even five million lost 105 readings. Meters' probes and copies fill the network, and the checks are not the limit. Those machines were poorer than the sizing table's. **On the same ones, older nodes did as well or better.** It has fixes left to try, and no test.
-- **With AVX2 the main job is no faster than at cc2582cd,** and misses [every must](#speed). Its receipts are 15 to 23% slower, and it takes 9% more memory. The cause is not known.
-- **A cell of 37.5 kbit/s loses up to 3% of an interval, and one of half the size 6%,** where the must is 0.5%. [Its window is too full](bugs/bug-full-cell-loses-to-bunching.md), and fixes are left to try.
-- **The overload of one machine takes 26 datagrams a reading,** where the must is 13 and 87f39672 took 21. That is untraced.
-- **2.4 million meters a minute lose 0.5%** of a minute in which a node dies beside a liar.
-- **Rust and Python have grown by 8.4%,** and may grow by 5. About 1,600 of those lines are scripts that only now count, since they got an extension. The manual is at its cap, and the Cortex-M0 has under 100 bytes of flash left.
+- **The bad day's one number is missed.** With five million meters [on separate machines](the-bad-day-on-separate-machines.md), a carrier's return lost about 3.5% of an interval, and a lost region 1,051 readings of dying meters. The links were full. They carried less than the sizing table asks, and no better ones were tried.
+- **Ten million meters are not carried beside two liars:** 4.7% were lost on those links. [The fixes](a-full-network.md) cut the waits there, and not the loss.
+- **With AVX2 the main job is no faster than at cc2582cd,** and misses [every must](#speed). It takes 12 to 17% more memory. The cause is not known.
+- **After an outage, older readings' receipts come up to 15 minutes late,** where 60 s are promised. [The single sender brought that](bugs/bug-old-receipts-wait-for-quiet-time.md).
+- **One liar can hold an interval up after a blackout** of all nodes and anchors, [until a person steps in](bugs/bug-forgetful-anchor-waits.md).
+- **The last check lost 252 unsaved readings** that had reached only one far operator, [on busy cores](the-last-check-of-the-bad-day.md#what-broke). That and [a meter that misses a handover](bugs/bug-last-meter-misses-handover.md) were found too late for a fix to be tried.
+- **Rust and Python have grown by 8.8%,** and may grow by 5. [A search](trimming-the-code.md) found little that could go. The manual is at its cap.
+- **Speed work landed out of turn.** ce99c714, c7d6a0b5, cbba6fd1 and 21a85f2c came while the full network and the full cell still had fixes to try. Those have been tried since.
 
 ## Bugs
 
-[23 are open](../docs/known-issues.md), and one more has no test yet. There were 73 at cc2582cd, and the aim is 30. Three give a wrong answer or leak, and seven of those listed lose an unsaved reading.
+[NOPEN are open](../docs/known-issues.md), and two delays have no test yet. There were 73 at cc2582cd, and the aim is 30. Three give a wrong answer or leak, and nine lose an unsaved reading.
 Seventeen became limits that an internal review upheld, most of them after a fix in part. [The index](bugs/README.md) has each, and [some leads](finds-without-tests.md) are untraced.
 
 | must | state |
@@ -26,7 +28,7 @@ Seventeen became limits that an internal review upheld, most of them after a fix
 | The scripts of the networks' and the trial's faults, and of a leap beside the power. | All pass on f340cb1b, but that [a power cut must still mark a bill](power-cuts-mark-bills.md). |
 | No energy is billed twice, for seeds 100 to 299. | [One rule of conservation](conserving-energy.md). All 200 pass, on builds from before the last changes to the rows' checks. |
 | A new class by every route; a new meter beside a handover; a handover with UDP blocked. | The first is done, and [the second](bugs/bug-announced-file-loses-readings.md) in part. [The third](bugs/bug-blocked-udp-holds-handover.md) is done, but for `submit`'s first two runs. |
-| Each bug that gives a wrong answer, leaks or loses has had a real attempt. | Yes. But two that were found beside the speed work have fixes left to try: the full network and the full window. |
+| Each bug that gives a wrong answer, leaks or loses has had a real attempt. | All but the handover above. The full network and [the full cell](bunching.md) have had theirs, and are open in part. |
 
 ## Meters that do not feed an overload
 
@@ -34,20 +36,20 @@ Seventeen became limits that an internal review upheld, most of them after a fix
 
 | | must / aim | cc2582cd | now | runs |
 |---|--:|--:|--:|---|
-| two million, sharp: datagrams for a reading | 1.3 / 1.05 | 2.8 to 3.1 | 1.01 | one |
-| beside two liars: datagrams | 1.9 / 1.4 | 3.5 to 4.0 | 1.66 | [three each, in turn](waits-in-custody.md#figures) |
-| beside two liars: the slowest receipt, s | 70 / 45 | 80 to 104 | 57 to 60 | the same |
+| two million, sharp: datagrams for a reading | 1.3 / 1.05 | 2.8 to 3.1 | 1.01, **but about 2.2 with AVX2** | one, on 72e19479; [three](the-final-timing.md) |
+| beside two liars: datagrams | 1.9 / 1.4 | 3.5 to 4.0 | 1.66, **but 3.2 or more with AVX2** | [three each, in turn](waits-in-custody.md#figures), on 890c7044; [three](the-final-timing.md) |
+| beside two liars: the slowest receipt, s | 70 / 45 | 80 to 104 | 57 to 60 | those of 890c7044 |
 | beside two liars: cutoff to the last total, ms | | 272 to 294 | **330 to 426** | the same |
 | with a cutoff of 10 s: living meters not saved | a fifth / none | 75,000 to 124,000 | 3,400 to 21,000, **by a change to the lab and not the product** | [three each, in turn](a-short-cutoff.md) |
 | the overload of one machine: datagrams | 13 / 7 | 20 to 23 | **26: missed** | [one](waits-in-custody.md) |
-| a carrier's return: lost, and datagrams | none; 6 | 4.7%; 9.7 | none; 3.6 | [one, with 6,000 meters](the-bad-day.md#the-figures) |
-| backhaul and power together: lost | none | 0.4% | none | the same |
+| a carrier's return: lost, and datagrams | none; 6 | 4.7%; 9.7 | none; 3.5. **Five million lose 3.5%.** | [one, with thousands of meters](the-last-check-of-the-bad-day.md), and none lost of 500,000 in another |
+| backhaul and power together: lost | none | 0.4% | none | one, with thousands |
 | cells of 50 kbit/s: lost | none | up to 52%, with a shorter notice | none | [one, for seven intervals of twelve](a-cells-quiet-time.md#on-real-processes) |
-| a cell of 37.5 kbit/s: lost in the worst | 0.5% / none | up to 70%, with a shorter notice | **1.8 and 3.0%: missed** | two, for four intervals, on busy cores. Every record fails the check. |
-| the time and routine questions there, of the bytes | 25% / 10% | 75% | 14 to 17% | the same |
+| a cell of 37.5 kbit/s: lost in the worst | 0.5% / none | up to 70%, with a shorter notice | 0.2%. **A cell of 500 loses up to 3%.** | [two, for nine intervals of twelve](bunching.md). Each record fails the check, for late receipts. |
+| the time and routine questions there, of the bytes | 25% / 10% | 75% | 16% | the same |
 | the link for 2,000 meters through relays, kbit/s | 434 / 260 | 434 | 434 | |
 
-**The carrier's gain is not the single sender's.** The meter of bee6d361 lost none either, so some or all of cc2582cd's losses are its lab's doing. Old meters with new nodes, and new meters with old nodes, kept every rule in five cases of the promise check. None of that check's `bad-day-*` cases has had a sound run.
+**The carrier's gain is not the single sender's.** The meter of bee6d361 lost none either, so some or all of cc2582cd's losses are its lab's doing. Old meters with new nodes, and new meters with old nodes, kept every rule in five cases of the promise check.
 
 ## Stalls and overloads
 
@@ -65,23 +67,22 @@ Seventeen became limits that an internal review upheld, most of them after a fix
 
 ## Speed
 
-These are ratios of medians, for a9b64214 against cc2582cd, three runs each in turn, on 32 quiet cores with only AVX2. Every run passed the check. Each build played with its own fleet, and the new one has twice the threads on the same full machine, so that is one suspect. Clues that an overloaded relay leaves out are another.
+These are ratios of medians against cc2582cd, three runs each in turn, on 32 quiet cores with only AVX2. Every run passed the check. [The final timing](the-final-timing.md) has each run, and the baseline.
 
-| | must / aim | cc2582cd | now | ratio |
-|---|--:|--:|--:|--:|
-| the main job: a node's CPU for a reading, µs | 0.7 / 0.5 | 48, 43, 52 | 51, 49, 46 | **1.04** |
-| its receipts' p99, s | 0.7 / 0.4 | 25, 17, 33 | 31, 32, 23 | **1.23** |
-| beside liars: CPU | 0.7 / 0.5 | 56, 59, 56 | 53, 69, 50 | **0.94** |
-| beside liars: p99 | 0.7 / 0.4 | 26, 26, 28 | 30, 52, 26 | **1.15** |
-| beside liars: peak memory, MiB | 1.0 / 0.8 | 1,496, 1,491, 1,496 | 1,627, 1,801, 1,611 | **1.09** |
-| 20,000 meters: CPU | 1.05 / 0.9 | 296, 260, 280 | 237, 261, 233 | 0.85 |
-| 20,000 meters: cutoff to totals, ms | 1.05 / 0.9 | 112, 113, 112 | 113, 117, 111 | 1.01 |
-| hacked meters | 1.05 / 0.9 | | not run | |
+| | must / aim | ratio | build |
+|---|--:|--:|---|
+| the main job: a node's CPU | 0.7 / 0.5 | **1.01** | 85757a8f |
+| its receipts' p99 | 0.7 / 0.4 | **1.31** | the same |
+| beside liars: CPU | 0.7 / 0.5 | **0.96** | the same |
+| beside liars: p99 | 0.7 / 0.4 | **1.03** | the same |
+| beside liars: peak memory | 1.0 / 0.8 | **1.12** | the same |
+| 20,000 meters: CPU; cutoff to totals | 1.05 / 0.9 | 0.85; 1.01 | a9b64214 |
+| hacked meters | 1.05 / 0.9 | HACKED | |
+| one node with six million meters: CPU with AVX2 | 0.75 / 0.55 | **0.98,** [on a disturbed host](clues.md) | c4fb7f8c |
+| the same with IFMA | 0.7 / 0.5 | not run | |
 
-On a quicker machine with IFMA, one run each gave 0.79 for the main job's CPU, 0.92 for its p99 and 1.07 for memory.
-
-With AVX2 a meter's bytes rose by 22% in the calm runs, so the datagrams in the table above, which are from before this work, need playing again.
-One small node among stand-ins, with only the verifier's changes, took **0.80** of the CPU with IFMA and 0.75 with AVX2. The musts are 0.7 and 0.75, at six million meters.
+On a quicker machine with IFMA, one run each of c205d171 gave 0.79 for the main job's CPU, 0.92 for its p99 and 1.07 for memory.
+One small node among stand-ins, with only the verifier's changes, took **0.80** of the CPU with IFMA and 0.75 with AVX2.
 
 | | must / aim | now | runs |
 |---|--:|--:|---|
@@ -96,13 +97,14 @@ One small node among stand-ins, with only the verifier's changes, took **0.80** 
 | [question](the-bad-day-on-separate-machines.md) | must | one run each |
 |---|---|---|
 | power cuts of nodes and anchors | nothing saved or in custody is lost | none of 593,000, in five cuts, on 87f39672 |
-| five million through a carrier's return and a lost region | none lost | **not played** |
-| meters on a machine, beside two liars | ten million; the aim is twenty | **about five million: missed** |
-| 2.4 million each minute through relays | none lost | **12,887 lost: missed** |
+| five million through a carrier's return | none lost | **about 3.5% lost: missed** |
+| five million through a lost region | none lost, and the next interval on time | **1,051 dying meters' readings lost: missed.** Totals came 16 s after the cutoff, and the delayed ones 145 s after the return. |
+| meters on a machine, beside two liars | ten million; the aim is twenty | **five million: missed.** 7.5 million lost about 5%, and ten 4.7%. |
+| 2.4 million each minute through relays | none lost | none, with totals 7 s after the cutoff at worst |
 
 ## The utility's work
 
-All five parts are built. **No independent trial has played the week,** and only the mailboxes and the gateway's tokens have been tried by someone who did not write them.
+All five parts are built, and [a tester who wrote none of them](a-utilitys-second-week.md) did all five from the manual, in a week of 2 s intervals with 416 meters. Every total and invoice was exact. **The system's estimate had a bias of 1.2% there,** from a district of 20 homes that never has a total.
 
 | | must | now |
 |---|--:|---|
@@ -110,7 +112,7 @@ All five parts are built. **No independent trial has played the week,** and only
 | [a dark district's error](dark-districts.md) | better than 7% and the ratio | 2.6 to 6.3%, against 3.0 to 7.2. **It is 8 to 22% for a solar district that is unlike the others,** and loses to the ratio in one week. |
 | [switched feeders](switched-feeders.md) | history stays | done |
 | [a polled fleet](mailboxes.md) | 200 meters, with exact invoices across a rotation | Done. It must be polled every 45 minutes: at four hours over half are lost. |
-| [tokens](reloading-tokens.md) and [backups](backups.md) | no restart, and a backup after each handover | Done. The backup has not followed a real handover, nor run under systemd. |
+| [tokens](reloading-tokens.md) and [backups](backups.md) | no restart, and a backup after each handover | Done. The backup has not run under systemd. |
 | [flapping](flapping.md) | no ordinary meter is named | none of 390, in simulated runs |
 
 ## A newcomer's afternoon
@@ -118,21 +120,25 @@ All five parts are built. **No independent trial has played the week,** and only
 | | must / aim | now |
 |---|--:|--:|
 | words in the README | 1,000 | about 700 |
-| words in the manual | 59,000 / 45,000 | about 58,900 |
+| words in the manual | 59,000 / 45,000 | about 59,000 |
 | `scripts/test` on 8 cores, after the build, minutes | 10 | 6.1, in one run on 5c04a172 |
 | the tests' cold build, core-minutes | fewer | 59, from 64, in one run each |
-| Rust and Python against cc2582cd | +5% / fewer | **+8.4%: missed so far** |
-| crates | about 30 | 39 |
+| Rust and Python against cc2582cd | +5% / fewer | **+8.8%: missed** |
+| crates | about 30 | [32](merging-crates.md) |
 | benchmark and load scripts | 3 | 3 |
 
-The code for old programs is deleted. Of the four mismatches with libraries and standards, [three are mended](commonware-contracts.md), though the storage's decoy stays, and the manual states MQTT's. `node` and `meter` have their old layout.
+The code for old programs is deleted. Of the four mismatches with libraries and standards, [three are mended](commonware-contracts.md), though the storage's decoy stays, and the manual states MQTT's.
+[`node`](layout-of-the-node.md) and [`meter`](layout-of-the-meter.md) are laid out by subject. [A newcomer](a-newcomers-afternoon.md) followed a report and ran the demo, but placed only three rules of five before the map was mended, and had no time to finish `scripts/test` on four cores.
 Two old formats stay in the live protocol, since [confining them would split the roots](register-snapshots.md).
 
-## What has not been run since cc2582cd
+## The last checks
 
-- The whole promise check, the campaign, the fuzzers and the mutants. The simulator has had about 700 fresh seeds. Three of them found a fault in a new rule, which is mended.
-- An upgrade of a committee by the changelog. Two lab committees of cc2582cd were [restarted as new ones in an open interval](attacking-the-lean-node.md), and lost nothing.
-- A node that passes a meter's nonce on, together with such a meter.
-- Some of the new tests were not seen to fail without their fixes.
-- Each new design was attacked on paper before it was built, and by reading afterwards. On real processes f340cb1b had a short test by a reviewer who wrote none of it: three scenarios of whole meters, two records of clients, and 60 real meters, old and new. No total was wrong and no on-time reading lost, but [it left a lead](finds-without-tests.md). The lean verifier and clues kept every rule in [18 small runs](attacking-the-lean-node.md). The cells' changes have had no such test.
-- `.ci/run` skips the seven tests that need the public samples, unless `GRIDSUM_SAMPLES` is set. They passed on c4fb7f8c.
+| check | result on 85757a8f | not run |
+|---|---|---|
+| [the promises](the-last-check-of-the-bad-day.md), with a new seed and a second judge | No saved reading was lost, and no total was wrong. 132 cases kept every rule, and **4 did not.** | 18 of 154 cases, among them the cells at full length, and all but 4 of the campaign's 285 |
+| [seeds, mutants and fuzzers](seeds-mutants-and-fuzzers.md) | PROOFS |
+| [an upgrade from cc2582cd](upgrading-from-cc2582cd.md), twice | It lost no reading, and old totals and invoices were the same. Old meters and readers went on working. | packages, load, liars, PostgreSQL and firmware |
+
+- Some of the new tests were not seen to fail without their fixes. [One test had been deleted in silence, and two weakened](a-newcomers-afternoon.md). The first is back, as an expected failure.
+- Each new design was attacked on paper before it was built. The last fixes, to the network, the lanes and the cells, were attacked on real processes only by the last check.
+- `.ci/run` skips the seven tests that need the public samples, unless `GRIDSUM_SAMPLES` is set. They passed on 85757a8f.
