@@ -16,7 +16,7 @@ This is the state of version 0.3.0, which is not yet released. The target is the
 
 ## Bugs
 
-[NOPEN are open](../docs/known-issues.md), and two delays have no test yet. There were 73 at cc2582cd, and the aim is 30. Three give a wrong answer or leak, and nine lose an unsaved reading.
+[30 are open](../docs/known-issues.md), and two delays have no test yet. There were 73 at cc2582cd, and the aim is 30. Three give a wrong answer or leak, and nine lose an unsaved reading.
 Seventeen became limits that an internal review upheld, most of them after a fix in part. [The index](bugs/README.md) has each, and [some leads](finds-without-tests.md) are untraced.
 
 | must | state |
@@ -77,7 +77,7 @@ These are ratios of medians against cc2582cd, three runs each in turn, on 32 qui
 | beside liars: p99 | 0.7 / 0.4 | **1.03** | the same |
 | beside liars: peak memory | 1.0 / 0.8 | **1.12** | the same |
 | 20,000 meters: CPU; cutoff to totals | 1.05 / 0.9 | 0.85; 1.01 | a9b64214 |
-| hacked meters | 1.05 / 0.9 | HACKED | |
+| hacked meters | 1.05 / 0.9 | not run | |
 | one node with six million meters: CPU with AVX2 | 0.75 / 0.55 | **0.98,** [on a disturbed host](clues.md) | c4fb7f8c |
 | the same with IFMA | 0.7 / 0.5 | not run | |
 
@@ -136,7 +136,7 @@ Two old formats stay in the live protocol, since [confining them would split the
 | check | result on 85757a8f | not run |
 |---|---|---|
 | [the promises](the-last-check-of-the-bad-day.md), with a new seed and a second judge | No saved reading was lost, and no total was wrong. 132 cases kept every rule, and **4 did not.** | 18 of 154 cases, among them the cells at full length, and all but 4 of the campaign's 285 |
-| [seeds, mutants and fuzzers](seeds-mutants-and-fuzzers.md) | PROOFS |
+| [seeds, mutants and fuzzers](seeds-mutants-and-fuzzers.md) | **7 of 10,300 new seeds fail,** probably since simulated nodes inherit no time. All 84 mutants are caught. Another random test found that [a meter can spin](bugs/bug-last-resort-spins.md). The model proves custody, with conditions. | more than two core-minutes of each fuzzer. The model lacks anchors, clocks, disowning and dating. |
 | [an upgrade from cc2582cd](upgrading-from-cc2582cd.md), twice | It lost no reading, and old totals and invoices were the same. Old meters and readers went on working. | packages, load, liars, PostgreSQL and firmware |
 
 - Some of the new tests were not seen to fail without their fixes. [One test had been deleted in silence, and two weakened](a-newcomers-afternoon.md). The first is back, as an expected failure.
