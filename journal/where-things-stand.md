@@ -8,6 +8,7 @@ This is the state of version 0.3.0, which is not yet released. The target is the
 - **The bad day's one number is missed.** With five million meters [on separate machines](the-bad-day-on-separate-machines.md), a carrier's return lost about 3.5% of an interval, and a lost region 1,051 readings of dying meters. The links were full. They carried less than the sizing table asks, and no better ones were tried.
 - **Ten million meters are not carried beside two liars:** 4.7% were lost on those links. [The fixes](a-full-network.md) cut the waits there, and not the loss.
 - **With AVX2 the main job is no faster than at cc2582cd,** and misses [every must](#speed). It takes 12 to 17% more memory. The cause is not known.
+- **Full cells still lose up to 3% of an interval,** where the must is 0.5%. [No fix is left](bugs/bug-full-cell-loses-to-bunching.md) within wire format 4.
 - **After an outage, older readings' receipts come up to 15 minutes late,** where 60 s are promised. [The single sender brought that](bugs/bug-old-receipts-wait-for-quiet-time.md).
 - **One liar can hold an interval up after a blackout** of all nodes and anchors, [until a person steps in](bugs/bug-forgetful-anchor-waits.md).
 - **The last check lost 252 unsaved readings** that had reached only one far operator, [on busy cores](the-last-check-of-the-bad-day.md#what-broke). That and [a meter that misses a handover](bugs/bug-last-meter-misses-handover.md) were found too late for a fix to be tried.
@@ -45,7 +46,7 @@ Seventeen became limits that an internal review upheld, most of them after a fix
 | a carrier's return: lost, and datagrams | none; 6 | 4.7%; 9.7 | none; 3.5. **Five million lose 3.5%.** | [one, with thousands of meters](the-last-check-of-the-bad-day.md), and none lost of 500,000 in another |
 | backhaul and power together: lost | none | 0.4% | none | one, with thousands |
 | cells of 50 kbit/s: lost | none | up to 52%, with a shorter notice | none | [one, for seven intervals of twelve](a-cells-quiet-time.md#on-real-processes) |
-| a cell of 37.5 kbit/s: lost in the worst | 0.5% / none | up to 70%, with a shorter notice | 0.2%. **A cell of 500 loses up to 3%.** | [two, for nine intervals of twelve](bunching.md). Each record fails the check, for late receipts. |
+| a cell of 37.5 kbit/s: lost in the worst | 0.5% / none | up to 70%, with a shorter notice | 0.2%. **A cell of 500 loses up to 3%, and the last check's two cells 2.6%: missed.** | [two, for nine intervals of twelve](bunching.md). Each record fails the check, for late receipts. |
 | the time and routine questions there, of the bytes | 25% / 10% | 75% | 16% | the same |
 | the link for 2,000 meters through relays, kbit/s | 434 / 260 | 434 | 434 | |
 
@@ -135,7 +136,7 @@ Two old formats stay in the live protocol, since [confining them would split the
 
 | check | result on 85757a8f | not run |
 |---|---|---|
-| [the promises](the-last-check-of-the-bad-day.md), with a new seed and a second judge | No saved reading was lost, and no total was wrong. 132 cases kept every rule, and **4 did not.** | 18 of 154 cases, among them the cells at full length, and all but 4 of the campaign's 285 |
+| [the promises](the-last-check-of-the-bad-day.md), with a new seed and a second judge | No saved reading was lost, and no total was wrong. 147 cases kept every rule, and **4 did not.** | `backlog-12`, the cells beyond four intervals, and all but 4 of the campaign's 285 cases, of which 2 broke a rule |
 | [seeds, mutants and fuzzers](seeds-mutants-and-fuzzers.md) | **7 of 10,300 new seeds fail,** probably since simulated nodes inherit no time. All 84 mutants are caught. Another random test found that [a meter can spin](bugs/bug-last-resort-spins.md). The model proves custody, with conditions. | more than two core-minutes of each fuzzer. The model lacks anchors, clocks, disowning and dating. |
 | [an upgrade from cc2582cd](upgrading-from-cc2582cd.md), twice | It lost no reading, and old totals and invoices were the same. Old meters and readers went on working. | packages, load, liars, PostgreSQL and firmware |
 

@@ -1,6 +1,6 @@
 # A small cell with room for little but parcels loses some until its meters have settled
 
-**Open.** With 37.5 kbit/s for each 1,000 meters and a cutoff of 110 s, a cell of 500 meters loses more than 0.5% in 11 intervals of 18 on real processes, and up to 3%. That holds while its meters' moments are a fresh draw, as after they have all booted, and in the model ends within a few intervals. A cell of 1,000 lost 0.2% at most in 18 real intervals, and over 0.5% in one of the model's 60.
+**Open.** With 37.5 kbit/s for each 1,000 meters and a cutoff of 110 s, a cell of 500 meters loses more than 0.5% in 11 intervals of 18 on real processes, and up to 3%. That holds while its meters' moments are a fresh draw, as after they have all booted, and in the model ends within a few intervals. A cell of 1,000 lost 0.2% at most in 18 real intervals, and over 0.5% in one of the model's 60. [The last check](../the-last-check-of-the-bad-day.md#what-broke) lost 2.6% of both sizes together, which the small cell alone hardly explains.
 Give a cell 50 kbit/s for each 1,000 meters, which loses none, or what `gridsum mesh` asks for.
 
 **Found by** real processes, once [the quiet time](../a-cells-quiet-time.md#on-real-processes) was mended. Cells of 1,000 then lost up to 3.0%, and those of 500 up to 5.8%.
