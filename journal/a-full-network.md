@@ -100,7 +100,7 @@ These were tried on top of the four, in the poor case:
 
 - [At full size](the-bad-day-on-separate-machines.md#with-the-networks-fixes), five million and the minutes now lose none. **Ten million lose as many as before.**
 - That last change, which is `PROMPT_LAG=1` in the patch, lost 3.1% there for 4.7%, and was left out again. Whatever else we can think of needs a new message, such as a peer's word that a report is waiting at its relay.
-- `overload.sh` was not played again. The hold does nothing in a backlog of checks, so we expect little change.
+- `overload.sh` took 25.1 datagrams a reading in one run, for 26.0, and again had no totals after 240 s. The hold does nothing in a backlog of checks.
 
 To play a case, apply the patch and build for release:
 

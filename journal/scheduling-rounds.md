@@ -139,6 +139,8 @@ A wiped node's pads still come last: they took 68 s under rules 1 to 4, and unti
 A delayed interval took 2.2 s, so by the rule of one and a half times twelve of those and 10 s, 50 s are allowed. The overload took 147 core-seconds, and the same readings on a calm day 175, so it kept the calm pace, within the noise. But at that speed it is only 1.1 to 1.4 times the capacity.
 It was not played again with cc2582cd's meters, whose 60% therefore stands.
 
+**On 85757a8f both scripts pass again,** in one run each. The stall's live interval took 1.2 s, and the last of twelve totals came 38 s after the return. The overload published all eight by 143 s, lost none, and took 145 core-seconds.
+
 ## What we got wrong
 
 - **Idle rounds took the cores.** With the order right, the backlog cleared more slowly than before: 155 s against 126. Jobs had a quarter of the processor. The rest went to 84 waiting rounds, each with 50 ticks and 60 statuses a second. From 20 s after its cutoff a round now ticks ten times a second, and repeats an unchanged status twice. With little else changed, that gave 78 s.

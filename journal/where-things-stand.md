@@ -42,7 +42,7 @@ Seventeen became limits that an internal review upheld, most of them after a fix
 | beside two liars: the slowest receipt, s | 70 / 45 | 80 to 104 | 57 to 60 | those of 890c7044 |
 | beside two liars: cutoff to the last total, ms | | 272 to 294 | **330 to 426** | the same |
 | with a cutoff of 10 s: living meters not saved | a fifth / none | 75,000 to 124,000 | 3,400 to 21,000, **by a change to the lab and not the product** | [three each, in turn](a-short-cutoff.md) |
-| the overload of one machine: datagrams | 13 / 7 | 20 to 23 | **26: missed** | [one](waits-in-custody.md) |
+| the overload of one machine: datagrams | 13 / 7 | 20 to 23 | **25: missed** | [one](a-full-network.md#what-is-left) |
 | a carrier's return: lost, and datagrams | none; 6 | 4.7%; 9.7 | none; 3.5. **Five million lose 3.5%.** | [one, with thousands of meters](the-last-check-of-the-bad-day.md), and none lost of 500,000 in another |
 | backhaul and power together: lost | none | 0.4% | none | one, with thousands |
 | cells of 50 kbit/s: lost | none | up to 52%, with a shorter notice | none | [one, for seven intervals of twelve](a-cells-quiet-time.md#on-real-processes) |
@@ -58,9 +58,9 @@ Seventeen became limits that an internal review upheld, most of them after a fix
 
 | | must / aim | cc2582cd | now |
 |---|--:|--:|--:|
-| the live interval after a stall of eleven, s after its cutoff | 60 / 5 | 109, 145 | 0.5 |
+| the live interval after a stall of eleven, s after its cutoff | 60 / 5 | 109, 145 | 1.2 |
 | the same in the promise check's `backlog-3`, `backlog-12` and `backlog-wiped` | 15 / 5 | | 6.8; 7; 14 |
-| from the return to the last total, s | about 50 | 126, 162 | 37 |
+| from the return to the last total, s | about 50 | 126, 162 | 38 |
 | intervals of eight that an overload publishes in 300 s | all, at 80% of the cores' pace | 0, and 8 on a quicker machine | 8, at the calm pace. It is now only 1.1 to 1.4 times the capacity. |
 | the same with the meters of cc2582cd | the same | 0 | **6, at 60% on 87f39672: missed** |
 | an alert before the first late total | at about 70% | none | six intervals before, in one run |
