@@ -83,7 +83,7 @@ This was 85757a8f on [the third set](#with-the-networks-fixes), with five millio
 All 1,051 were of the live interval. A dying meter sends once, and the links were then full of polls for the stalled interval: meters sent 25 datagrams for a reading. That is [the same bug](bugs/bug-late-forwards-fill-network.md) by inference, since no datagram was traced.
 These meters were not whole, so each polled for its old reading beside its live one, which a real meter's single sender would not. The stall lasted one interval. The wiped operator was not needed, and finished the live interval 77 s after its cutoff.
 
-**A carrier's return lost about 3.5% of the interval, so the bad day's one number is missed.** Fourteen machines played the whole meters, with the faults as above and seed 110443. The interval had five million readings, of which 16,637 were dying meters', and the nodes certified 4,818,525. Its totals came 7 s after the cutoff.
+**A carrier's return lost about 3.5% of the interval, so the bad day's one number is missed.** Fourteen machines played the whole meters, with the faults as above and seed 110443. It listed 4,818,525 of five million, and its totals came 7 s after the cutoff. The record fails the check: 172,081 on-time readings were lost, all but 97 of them living meters'. Meters sent 5.9 datagrams for a reading, and 2.7 more for the time and handovers, where 6 are allowed.
 
 From the return until the cutoff each honest operator took 72,000 to 104,000 datagrams a second and sent up to 126,000, which is all that these links carry. So we infer that it is the full network again. Districts are uneven and are not split, so at least one of the meters' machines was nearly out of cores, and that may have added to it.
 

@@ -30,4 +30,16 @@ The verifier alone takes 0.75 of what it did, and [a smaller overloaded committe
 
 The last row is about 2.2 beside liars, on top of the first copy. So the 1.66 datagrams that [custody once reached](waits-in-custody.md#figures) on a quicker machine do not hold on this one.
 
-BASELINE
+## Against the baseline
+
+[The baseline](baseline.md), 66aae47, can carry 200,000 meters in a burst of 10 s, with a cutoff of 20 s. It uploads in batches, so `--batched` compares like with like. The builds took turns on the same kind of machine, with seeds 110441 to 110443. Each record passed its own version's check.
+
+| | 66aae47 | 85757a8f, batched | ratio of medians | 85757a8f, relayed |
+|---|--:|--:|--:|--:|
+| CPU for a reading, µs | 287, 277, 273 | 47, 51, 43 | 0.17 | 46, 50, 46 |
+| receipts' p99, s | 6.2, 5.3, 5.1 | 0.53, 0.52, 0.52 | 0.10 | 0.67, 0.68, 0.71 |
+| cutoff to totals, ms | 372, 371, 336 | 139, 141, 134 | 0.37 | 134, 140, 141 |
+| peak memory, MiB | 630, 630, 676 | 283, 285, 283 | 0.45 | 287, 285, 287 |
+| a meter's bytes | 4,838 | 2,511 | 0.52 | 872 |
+
+The baseline queues at this rate, so the gain in receipts is more than the gain in speed.
