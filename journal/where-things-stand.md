@@ -1,7 +1,7 @@
 # Where things stand
 
 This is the state of version 0.3.0, which is not yet released. The target is the bad day: outages and overloads that cost no reading, and twice the meters on a machine.
-[The state at cc2582cd](where-things-stood-at-cc2582cd.md) has the earlier targets. **Neither is met. Outages cost no reading with up to a million meters, but do with five million. A machine carries five million, as it did.** The last runs and checks were of 85757a8f, and no product code has changed since.
+[The state at cc2582cd](where-things-stood-at-cc2582cd.md) has the earlier targets. **Neither is met. A lost region cost no reading with a million meters, nor a carrier's return with half a million. With five million both do. A machine carries five million, as it did.** The last runs and checks were of 85757a8f, and no product code has changed since.
 
 ## The worst first
 
