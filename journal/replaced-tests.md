@@ -891,3 +891,9 @@ An internal review that wrote none of these read each of them.
 | the lab's week, since 13970910 | It waits for one more thing before its meters ask, and demands the same. |
 | `a_waker_ends_a_wait` | Deleted by 9947f361, with the code that only it called. |
 | those that 9ba5fafa and d0862c48 touched | They gained fields and measures, and lost nothing. |
+
+## The polled fleet's office
+
+`tests/test_polled.py` failed once on 511e925d, at its last step and with every total right: its office had no calendar. The logs were gone, and seven more runs side by side passed.
+Theirs showed that the office starts before the nodes answer, and waits for them. If a calendar is published by then, it takes itself for a restored office and exits, as it should. The test proposed its calendar without waiting for the office.
+An office that we started late beside one of those runs gave the same error, so that is the likely cause, and not a proven one. The test now waits until its office listens, before it fixes its week. No limit, workload, seed or assertion changed.

@@ -82,6 +82,8 @@ def test_a_polled_fleet_gives_exact_totals_and_invoices_across_a_rotation_though
         port = reserve_port(fleet)
         town.start("dlms", f"{ROOT}/examples/dlms_meter.py {port} " + " ".join(f"{m}.sock" for m in fleet))
         until(lambda: all((tmp_path / f"{m}.sock").exists() for m in fleet), pause_s=0.2)
+        # A new office does not start once a calendar is published.
+        until(lambda: "listening on" in (tmp_path / "office.log").read_text(), pause_s=0.2)
 
         # The new committee takes over about a cutoff and a notice from now, which is within the week.
         town.ceremony("epoch1", "--after epoch0")
