@@ -16,3 +16,14 @@
 
 **Again.** Custody, fresh times and small datagrams took the image to 259,536 bytes, over the test's 253,952. Of 30 of the compiler's options, five together gave back 2.6 KB: a threshold of 8 for inlining, no placing of blocks, constants beside their code, and smaller spills and jump tables.
 Outlining, merging functions and hoisting gave nothing or cost more, and link-time optimisation of the C gave 0.3 KB. The largest item that is left is BLAKE3, whose rounds are unrolled twice, in 9 KB.
+
+**A third time.** The M0 had 2,304 bytes left under its test's limit, and the polled M4 4,288. Both now reduce scalars with gridsum's own `Factor`, which they had already, so dalek's unrolled Montgomery product is gone. The texts of a committee's rules, which no firmware prints, are left out too.
+
+| tried | M0, bytes | polled M4, bytes | |
+|---|--:|--:|---|
+| `wide_scalar` by `Factor` | -3,488 | -2,600 | kept; a report takes the same instructions, to 1% |
+| no texts of rules | -688 | -696 | kept |
+| C's `memmove`, which brings C's `memcpy` | | -2,900 | a receipt took 6.74 million instructions for 6.33 |
+| 48 further options of LLVM | -168 at best | | |
+| no frame pointer | 0 | | Rust's targets for these processors force it |
+| a reader that notes a short input and never fails | +824 | | Borsh's 22 KB are mostly moves of its error, but its primitives are not inlined, so the checks stayed |

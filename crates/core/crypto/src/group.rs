@@ -74,7 +74,17 @@ pub(crate) fn to_scalar(factor: Factor) -> Scalar {
 pub fn reduced_scalar(bytes: &[u8; 32]) -> Scalar {
     let mut wide = zeroize::Zeroizing::new([0; 64]);
     wide[..32].copy_from_slice(bytes);
-    Scalar::from_bytes_mod_order_wide(&wide)
+    wide_scalar(&wide)
+}
+
+/// Does what [`Scalar::from_bytes_mod_order_wide`] does. A meter has [`Factor`] in any case, and so saves 3 KB of flash.
+#[cfg_attr(target_os = "none", inline(never))]
+pub fn wide_scalar(bytes: &[u8; 64]) -> Scalar {
+    cfg_select! {
+        // The bytes are reduced, so every operation works on this scalar.
+        target_os = "none" => Scalar::from_bits(Factor::reduce(bytes).to_bytes()),
+        _ => Scalar::from_bytes_mod_order_wide(bytes),
+    }
 }
 
 /// The same for [`Scalar::from_canonical_bytes`]. Its time depends on the bytes, which must be public.
@@ -99,5 +109,5 @@ pub fn scalar_to_i64(scalar: &Scalar) -> Option<i64> {
 pub(crate) fn random_scalar(rng: &mut impl rand_core::CryptoRng) -> Scalar {
     let mut wide = zeroize::Zeroizing::new([0; 64]);
     rng.fill_bytes(&mut *wide);
-    Scalar::from_bytes_mod_order_wide(&wide)
+    wide_scalar(&wide)
 }

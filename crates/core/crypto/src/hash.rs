@@ -41,7 +41,7 @@ pub fn hash_secret(tag: &str, parts: &[&[u8]]) -> Hash {
 
 /// As [`hash`], but reduces 64 bytes of output to a uniform scalar.
 pub fn hash_to_scalar(tag: &str, parts: &[&[u8]]) -> Scalar {
-    Scalar::from_bytes_mod_order_wide(&hash_wide(tag, parts))
+    crate::wide_scalar(&hash_wide(tag, parts))
 }
 
 /// As [`hash_to_scalar`], for inputs that are public and so need no wiping.

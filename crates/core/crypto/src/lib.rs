@@ -78,7 +78,9 @@ mod threshold;
 
 pub use curve25519_dalek::{RistrettoPoint, Scalar};
 pub use gridsum_curve::{Clue, Ed25519Base, Engine, Factor, Multiples, Term, prefetch};
-pub use group::{Point, canonical_scalar, commit, product, reduced_scalar, scalar_from_i64, scalar_to_i64};
+pub use group::{
+    Point, canonical_scalar, commit, product, reduced_scalar, scalar_from_i64, scalar_to_i64, wide_scalar,
+};
 pub use hash::{Hash, hash, hash_secret, hash_to_scalar};
 pub use hash_lanes::{Message, hash_each};
 pub use share::{Commitments, Share, open};

@@ -49,7 +49,7 @@ impl PublicKey {
     pub(crate) fn scalars(&self, digest: &Hash, signature: &Signature) -> Option<[Scalar; 2]> {
         let (r, s) = signature.0.split_last_chunk()?;
         let k = Sha512::new().chain_update(r).chain_update(self.0).chain_update(digest.0).finalize();
-        Some([gridsum_crypto::canonical_scalar(s)?, Scalar::from_bytes_mod_order_wide(&k.into())])
+        Some([gridsum_crypto::canonical_scalar(s)?, gridsum_crypto::wide_scalar(&k.into())])
     }
 
     /// Whether any signature could verify under this key.

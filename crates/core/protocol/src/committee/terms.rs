@@ -156,8 +156,10 @@ fn are_distinct<T: PartialEq>(keys: &[T]) -> bool {
     keys.iter().enumerate().all(|(index, key)| !keys[..index].contains(key))
 }
 
+/// Nobody reads the rule on a microcontroller, and the texts would cost it flash.
+#[inline(always)]
 fn require(holds: bool, rule: &'static str) -> Result<(), CommitteeError> {
-    if holds { Ok(()) } else { Err(CommitteeError::Rule(rule)) }
+    if holds { Ok(()) } else { Err(CommitteeError::Rule(if cfg!(target_os = "none") { "" } else { rule })) }
 }
 
 /// One operator.

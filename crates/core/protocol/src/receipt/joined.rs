@@ -38,7 +38,7 @@ fn remainder(signed: &[Signed], sum: &[u8; 32]) -> Option<EdwardsPoint> {
     let mut terms = multiscalar::Sum::with_capacity(1 + 2 * signed.len());
     terms.add(&canonical_scalar(sum)?, &-ED25519_BASEPOINT_POINT);
     for (it @ [r, key, _], weight) in signed.iter().zip(weights(signed)) {
-        let k = Scalar::from_bytes_mod_order_wide(&Sha512::digest(it.as_flattened()).into());
+        let k = gridsum_crypto::wide_scalar(&Sha512::digest(it.as_flattened()).into());
         terms.add(&weight, &decompress(r)?);
         terms.add(&product(&weight, &k), &decompress(key)?);
     }
