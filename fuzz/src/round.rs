@@ -236,6 +236,7 @@ impl Play {
                     endorsements: heard,
                     piece: 0,
                     booted: false,
+                    cold: true,
                     checking: !decided,
                 })
             }

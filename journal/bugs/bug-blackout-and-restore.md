@@ -1,8 +1,8 @@
 # A power cut beside a restored machine waits for a person
 
-**Open.** If two sites lose power with their anchors, in an interval in which a third operator's machine is restored from a snapshot or a backup, or first starts late, totals can wait for `gridsum rejoin --accept-risk`, though all seven are up. The same holds if two nodes that have no anchors reboot beside a lost disk.
+**Fixed.** If two sites lost power with their anchors, in an interval in which a third operator's machine was restored from a snapshot or a backup, or first started late, totals could wait for `gridsum rejoin --accept-risk`, though all seven were up. The same held if two nodes that have no anchors rebooted beside a lost disk.
 
-**Found by** a review of the fix of [blackout-and-lost-disk](bug-blackout-and-lost-disk.md), which leaves these cases. The snapshot and the nodes without anchors show in the simulator, and the others are by reading.
+**Found by** a review of the fix of [blackout-and-lost-disk](bug-blackout-and-lost-disk.md), which leaves these cases. The snapshot and the nodes without anchors show in the simulator, and the others are by reading. An independent test of d9c22dcf showed it on real processes: 70 saved readings had no total after 135 s.
 
 **Cause.** A node in doubt needs five peers that have not booted, or all six. The third sits out, as its anchor refuses it or its record is blank, and says nothing. A power cut that costs a disk with the key folder on it ends so too.
 
@@ -10,6 +10,8 @@
 
 A node without an anchor could take a lost disk's answer with no promise broken. But its witnesses are all that it has, and one of them may be that disk.
 
-**A fix to try.** Count a restored peer among the six, and not among those that have booted. That would not end a stall in the vote, and needs a proof of its own.
+**Fix.** A node that sits out [answers from its anchor's cell](../five-cold-operators.md#the-rule), so it is still a witness. It counts among the six, and not among those whose boots loosen the restraint. Nodes without anchors take such answers too, which gives a lost disk no more power than a liar has.
 
-**Test.** `a_blackout_needs_nobody_beside_a_restored_machine_or_without_anchors` is expected to fail.
+**What is left.** Three sites and a restored node in the vote, or one or two sites and two such nodes, [still wait](bug-forgetful-anchor-waits.md).
+
+**Test.** `a_blackout_needs_nobody_beside_a_restored_machine_or_without_anchors` was the expected failure, and passes. `a_peer_that_sits_out_confirms_a_disk_unless_its_anchor_knows_more_of_the_lane` has the safe side.

@@ -13,8 +13,9 @@ Of 1,530 new seeds of the simulator one failed, and was this bug: 8091800036.
 **Beside liars too.** The simulator's seed 8079000086 showed it with nobody absent. A node sealed, and was down for 9 s after its anchor had lost its disk. All peers then confirmed its disk, but [none witnesses votes](bug-unwitnessed-words.md), so it cast none.
 A liar kept the others from a quorum, and that interval had no totals. Later ones had. `so_does_one_beside_operators_that_answer_it_and_keep_their_votes_back` is expected to fail, and has its totals if the anchor stays up or the node is back in 4 s.
 
-**After a blackout, one faulty operator is enough.** Nodes that have all booted need all six peers, unless their anchors vouch. In [the last check](../the-last-check-of-the-bad-day.md#what-broke), all seven lost power with their anchors, in a burst. One of them lied, and forked its lane.
-The six honest ones sat that interval out, and it had no totals six minutes later, when the run ended. Later ones had. In an earlier run the anchors stayed up, but had restarted a second before the interval opened. Two of seven blackouts beside a liar ended so. The cause is by the logs and by reading. No test has this form yet.
+**Power cuts at up to four sites.** Two to four that lose power with their anchors wait beside one faulty operator too. So do three in the vote beside a restored node, and one or two beside two such nodes. [Five or more go on](bug-blackout-beside-liar.md).
+
+**A remedy without risk.** Once no site is found to have been restored, [reboot the nodes that stayed up](../five-cold-operators.md#what-is-left), and not their anchors. That needs an anchor that has kept its disk, and a machine that has not moved.
 
 **With a lost disk.** Such an anchor cannot [give a log back](../anchor-tails.md) either. If the node had voted for a change it cannot abstain, so all totals wait from a notice on. `nor_does_it_hold_up_later_ones_if_the_anchor_loses_its_disk_too` is expected to fail.
 

@@ -1,6 +1,6 @@
 # A node that returns without its data does not answer rebooted peers
 
-**Open.** If a node returns on an empty data folder after an absence, with its anchor restarted, in an interval in which two other sites lose power with their anchors, totals wait for `gridsum rejoin --accept-risk`, though all seven are up.
+**Fixed.** If a node returned on an empty data folder after an absence, with its anchor restarted, in an interval in which two other sites lost power with their anchors, totals waited for `gridsum rejoin --accept-risk`, though all seven were up.
 
 **Found by** an independent test of the fix of [blackout-and-lost-disk](bug-blackout-and-lost-disk.md), on real processes. One site was dark for four intervals, and kept its key folder. 70 saved readings got no total.
 
@@ -8,6 +8,6 @@
 
 **Tried.** An earlier form of that fix answered on suspicion too, and gave these totals. But so did a late first start, which is no fault, and that [cost safety](bug-blackout-and-restore.md).
 
-**A fix to try.** Answer also if the data folder was empty and the record shows that the worker has served before. That was not built.
+**Fix.** [Every node that sits out answers](../five-cold-operators.md#the-rule), from its anchor's cell. Unlike the earlier form, that answer does not loosen the asker's restraint, and a first start does not count as cold.
 
-**Test.** `a_node_that_returns_without_its_data_as_two_sites_lose_power_needs_nobody` is expected to fail.
+**Test.** `a_node_that_returns_without_its_data_as_two_sites_lose_power_needs_nobody` was the expected failure, and passes.

@@ -24,8 +24,8 @@ pub enum Event {
     Message(Peer, Message),
     /// These are now the peers that have closed their connections. It takes effect with the next event.
     HungUp(gridsum_protocol::OperatorSet),
-    /// This peer sits the interval out, as it has lost its log. It takes effect with the next status.
-    SitsOut(Operator),
+    /// This peer sits the interval out. It takes effect with the next status.
+    SitsOut(Operator, crate::Absence),
     /// A job has finished.
     Done(Done),
     /// The engine wants a proposal from this operator. The reply is [`Action::Propose`].

@@ -232,6 +232,8 @@ pub struct Status {
     pub endorsements: gridsum_protocol::OperatorSet,
     /// Whether it has booted since the interval opened, or has rejoined it, and so may have forgotten what it witnessed.
     pub booted: bool,
+    /// Whether it [has booted since the interval opened](crate::Past::is_cold), even if its anchor has vouched for it since.
+    pub cold: bool,
     /// Whether it asks to be waited for: it has yet to end its lane, or to see a certificate for a report that it passed before that.
     pub checking: bool,
 }

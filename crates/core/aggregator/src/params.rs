@@ -18,6 +18,9 @@ pub(crate) const SHORT_TICKS_LEAD_MS: u64 = 1_000;
 /// How long after the cutoff a worker that has booted still only follows its peers, although its anchor vouches for it.
 /// Most intervals are decided by then, without resting on the anchor's word.
 pub(crate) const VOUCHED_RESTRAINT_MS: u64 = 5_000;
+/// How long a cold quorum must have confirmed a worker's disk before it goes on. A peer that can show the disk to be old has
+/// had several statuses' time to do so.
+pub(crate) const COUNT_WAIT_MS: u64 = 5_000;
 
 /// How long peers have to report another lane's batches, before the anchor is given them. Statuses take a fifth of that.
 pub(crate) const TAIL_WAIT_MS: u64 = 1_000;

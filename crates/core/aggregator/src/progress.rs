@@ -17,6 +17,8 @@ pub struct Progress {
     pub is_forced: bool,
     /// Whether it may have forgotten acks or votes, and so can seal or vote only after enough peers have.
     pub is_restrained: bool,
+    /// What keeps a cold quorum from ending that, or its doubt, if that is known.
+    pub impasse: Option<Impasse>,
     /// Reports that have arrived and are not yet verified.
     pub backlog: usize,
     /// About how many meters wait for a verdict.
@@ -25,6 +27,15 @@ pub struct Progress {
     pub lane_entries: Vec<u32>,
     /// What has happened so far.
     pub counters: Counters,
+}
+
+/// Why a worker that may have forgotten something is not freed by `2f + 1` operators that have booted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Impasse {
+    /// It has been shown a batch of its own that its disk lacks.
+    HasForgotten,
+    /// Too few have booted. These peers confirm its disk and have not, and with them there would be enough.
+    StayedUp(OperatorSet),
 }
 
 /// Running counts for one round.

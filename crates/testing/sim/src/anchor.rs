@@ -139,7 +139,7 @@ impl Anchor {
             let wall_ms = now + faults.into_iter().map(ahead_ms).sum::<u64>();
             let Server { cells, started, post, lost_ms } = &mut self.server;
             cells.post = Some(Post { name: *post, since_ms: *started - *lost_ms });
-            let answer = cells.answer(&key(), &call.request, *started, now - *started, wall_ms);
+            let answer = cells.answer(&key(), &call.request, *started - *lost_ms, now - *started, wall_ms);
             let _ = call.answer.send(answer.expect("a node's request is authentic"));
         }
         &self.server.cells

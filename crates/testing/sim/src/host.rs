@@ -137,7 +137,9 @@ impl Host {
         state.upsets += u64::from(state.upset);
         state.clock_steps += u64::from(state.skew_ms != skew_ms);
         (state.skew_ms, state.lag_ms) = (skew_ms, lag_ms);
-        if state.run.is_none() {
+        // A process that starts during a jump ahead goes by the time that it inherits.
+        let inherits = skew_ms > 0 && is_jump(0, skew_ms) && self.record.lock().has_kept_time();
+        if state.run.is_none() && !inherits {
             state.slowest_skew_ms = skew_ms;
         } else if !is_jump(state.slowest_skew_ms, skew_ms) || self.plan.may_start_on_a_wrong_clock() {
             state.slowest_skew_ms = state.slowest_skew_ms.min(skew_ms);

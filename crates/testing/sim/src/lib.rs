@@ -38,7 +38,7 @@ pub use judge::{Rule, Violation};
 pub use log::Counts;
 pub use plan::{
     ACCIDENT_SEEDS, AIMED_SEEDS, ANCHOR_SEEDS, Anchors, DEAD_WORKER_SEEDS, HANDOVER_SEEDS, Lag, Plan,
-    REGISTER_SEEDS, RELAY_SEEDS, RESTORE_SEEDS, STALL_SEEDS, THIN_LINK_SEEDS,
+    REGISTER_SEEDS, RELAY_SEEDS, RESTORE_SEEDS, RestoredAnchor, STALL_SEEDS, THIN_LINK_SEEDS, Unaware,
 };
 
 use commonware_runtime::{Runner as _, deterministic};

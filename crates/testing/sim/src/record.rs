@@ -34,6 +34,11 @@ impl KeptRecord {
         self.record.clone()
     }
 
+    /// Whether the next process will go on by the time that the last one kept.
+    pub fn has_kept_time(&self) -> bool {
+        !self.has_booted && !self.has_moved && self.record.has_kept_time()
+    }
+
     pub fn lose_copy(&mut self) {
         self.has_booted = true;
     }

@@ -293,12 +293,15 @@ fn beside_absent_operators_a_first_start_gives_totals_though_its_anchor_has_rebo
 }
 
 #[test]
-#[should_panic(expected = "known issue: clock-breaks-anchor")]
 fn beside_absent_operators_a_reboot_needs_nobody_though_its_own_clock_is_fast_for_a_moment() {
-    assert_eq!(broken_rule(Plan::boot_with_a_fast_clock(0), Anchors::Kept), None);
-    let broken = broken_rule(Plan::boot_with_a_fast_clock(3_000), Anchors::Kept);
-    assert!(matches!(broken, None | Some(Rule::Liveness)), "{broken:?}");
-    assert_eq!(broken, None, "known issue: clock-breaks-anchor");
+    let broken = |ahead_ms| broken_rule(Plan::boot_with_a_fast_clock(ahead_ms), Anchors::Kept);
+    assert_eq!([0, 3_000].map(broken), [None; 2]);
+}
+
+#[test]
+fn beside_absent_operators_a_reboot_needs_nobody_though_all_clocks_had_jumped() {
+    let broken = |lasts_ms| broken_rule(Plan::boot_after_all_clocks_jumped(lasts_ms), Anchors::Kept);
+    assert_eq!([20_000, 50_000].map(broken), [None; 2]);
 }
 
 #[test]
@@ -387,24 +390,17 @@ fn a_restart_after_a_blackout_that_cost_two_disks_needs_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: returning-lost-disk-is-silent")]
 fn a_node_that_returns_without_its_data_as_two_sites_lose_power_needs_nobody() {
-    let [control, broken] =
-        [false, true].map(|it| broken_rule(Plan::return_into_a_blackout(it), Anchors::Kept));
-    assert!(control.is_none() && matches!(broken, None | Some(Rule::Liveness)), "{control:?} {broken:?}");
-    assert_eq!(broken, None, "known issue: returning-lost-disk-is-silent");
+    let broken = [false, true].map(|it| broken_rule(Plan::return_into_a_blackout(it), Anchors::Kept));
+    assert_eq!(broken, [None; 2]);
 }
 
-/// Both must wait for as long as they look like two restores beside two liars.
 #[test]
-#[should_panic(expected = "known issue: blackout-and-restore")]
 fn a_blackout_needs_nobody_beside_a_restored_machine_or_without_anchors() {
     let plan = Plan::blackout_with_lost_disks(3, 1, false);
     let restored = run(&plan.clone().with_restores_for_lost_disks(), false);
     assert!(has_reached(&restored, "round.refused_by_the_anchor"));
-    let broken = [restored.violation.map(|it| it.rule), broken_rule(plan, Anchors::Declined)];
-    assert!(broken == [None; 2] || broken == [Some(Rule::Liveness); 2], "{broken:?}");
-    assert_eq!(broken, [None; 2], "known issue: blackout-and-restore");
+    assert_eq!([restored.violation.map(|it| it.rule), broken_rule(plan, Anchors::Declined)], [None; 2]);
 }
 
 #[test]

@@ -294,3 +294,11 @@ fn nodes_that_restart_with_wrong_clocks_and_take_the_list_from_a_peer_still_serv
 fn admission_may_wait_for_a_slow_sync_that_outlasts_its_fault() {
     play(2_051_705_037..2_051_705_038, &["store.write_failures"]);
 }
+
+/// Processes restart while their clocks are 15 minutes behind, or an hour or a day ahead.
+#[test]
+fn processes_that_restart_during_a_jump_go_on_by_the_time_that_they_inherit() {
+    for seed in [2_520_000_550, 2_520_000_433, 2_520_000_629] {
+        play(seed..seed + 1, &["fault.skews"]);
+    }
+}

@@ -10,18 +10,23 @@
 //! That is enough while the participation record shows the disk to be whole. A worker that is [`Standing::InDoubt`] has
 //! no such sign, and `f` of that quorum may be liars, and the rest peers that never heard it. So it needs one peer more.
 //! A peer that has booted may have forgotten what it witnessed, so it counts only if every peer confirms, as after a blackout.
-//! The same goes for up to `f` that have lost their logs, and so will never send a status. Those are among the `f` faults, and a
-//! liar in their place could confirm any disk.
+//! One that sits out, or is proved to have forked, counts in the same way, since its status may never come.
+//!
+//! After a blackout beside a faulty operator, not every peer confirms. But if a quorum of those that do is [cold](Past::is_cold),
+//! `f + 1` honest machines have booted in this interval, and that is taken for a power cut. The worker then goes on freely, unless
+//! it is shown a batch of its own that it has forgotten. This is *the count*. journal/five-cold-operators.md has its price.
 //!
 //! None of that helps where a whole machine goes back with its memory, or three go back together. An anchor on another
 //! machine does, by the rule in `anchored`. It comes on top of these rules, since it may go back too.
 
 mod anchored;
+mod answers;
 mod restraint;
 mod standing;
 mod tails;
 
 pub use anchored::{Anchored, Remembered, Vote};
+pub use answers::Absence;
 pub(crate) use restraint::Voice;
 pub(crate) use standing::Witnessed;
 pub use standing::{Past, Standing, Unwitnessed};
@@ -29,8 +34,9 @@ pub use tails::Tails;
 pub(crate) use tails::{Owed, TailCursors};
 
 use crate::message::Status;
-use crate::params::VOUCHED_RESTRAINT_MS;
-use crate::{Action, Context, Lanes};
+use crate::params::{COUNT_WAIT_MS, VOUCHED_RESTRAINT_MS};
+use crate::{Action, Context, Impasse, Lanes, Uptime};
+use answers::{Answers, Confirmers};
 use gridsum_protocol::lane::{Batch, Head};
 use gridsum_protocol::{Operator, OperatorSet, Threshold};
 use restraint::Restraint;
@@ -38,12 +44,11 @@ use restraint::Restraint;
 pub(crate) struct Restart {
     /// What the worker last said of it, but that peers may since have ended a doubt.
     past: Past,
-    /// By operator, the first status that it sent to this run. Later ones would be a moving target.
-    first_statuses: Vec<Option<Status>>,
-    /// The peers that have ever said that they have booted.
-    booted: OperatorSet,
-    /// The peers that have said that they sit out.
-    sitting_out: OperatorSet,
+    answers: Answers,
+    /// When a cold quorum first confirmed the disk.
+    cold_since: Option<Uptime>,
+    /// Whether the count has freed it.
+    is_counted: bool,
     /// What a lost log had followed, until this one has too.
     owed: Option<Owed>,
     has_caught_up: bool,
@@ -58,9 +63,9 @@ impl Restart {
     pub fn new(restarted: bool, threshold: Threshold) -> Self {
         Self {
             past: Past::default(),
-            first_statuses: vec![None; threshold.size()],
-            booted: OperatorSet::default(),
-            sitting_out: OperatorSet::default(),
+            answers: Answers::new(threshold),
+            cold_since: None,
+            is_counted: false,
             owed: None,
             has_caught_up: !restarted,
             is_confirmed: false,
@@ -103,8 +108,8 @@ impl Restart {
         self.past = past;
     }
 
-    pub fn note_sitting_out(&mut self, peer: Operator) {
-        self.sitting_out.insert(peer);
+    pub fn note_absence(&mut self, from: Operator, absence: Absence, lanes: &Lanes, cx: &Context) {
+        self.answers.note_absence(from, absence, lanes, cx);
     }
 
     /// Takes a peer's status, which has a head for each lane, and counts the confirmations again.
@@ -116,37 +121,50 @@ impl Restart {
         is_decided: bool,
         cx: &Context,
     ) {
-        self.first_statuses[from.index()].get_or_insert_with(|| status.clone());
-        if status.booted {
-            self.booted.insert(from);
-        }
-        if self.has_caught_up || !self.past.is_cleared || self.owed.is_some() {
+        self.answers.note_status(from, status, lanes, cx);
+        if self.owed.is_some() {
             return;
         }
-        let confirmers = self.confirmers(lanes, is_decided, cx);
-        if self.past.standing != Standing::InDoubt {
-            self.has_caught_up = confirmers.len() >= cx.threshold.quorum();
-            return;
+        if !self.has_caught_up && self.past.is_cleared {
+            self.review_disk(lanes, is_decided, cx);
         }
-        let reliable = confirmers.iter().filter(|&peer| peer != cx.me && !self.booted.contains(peer));
-        if reliable.count() >= cx.threshold.quorum() || confirmers.len() == cx.threshold.size() {
-            (self.has_caught_up, self.past.standing) = (true, Standing::Confirmed(unwitnessed(lanes, cx)));
-        } else if self.past.is_vouched && confirmers.len() >= cx.threshold.quorum() {
-            (self.has_caught_up, self.past.standing) = (true, Standing::Sure);
-        } else if confirmers.len() >= cx.threshold.quorum() {
-            let rest = OperatorSet::from_iter(cx.others().filter(|peer| !confirmers.contains(*peer)));
-            if rest.iter().all(|peer| self.has_nothing_to_tell(peer, lanes, cx)) {
-                (self.has_caught_up, self.past.standing) =
-                    (true, Standing::Confirmed(unwitnessed(lanes, cx)));
-            }
+        if self.awaits_count(lanes, cx) {
+            self.review_count(lanes, is_decided, cx);
         }
     }
 
-    /// Whether a peer sits out, and has not shown before that this disk lacks any of its own lane.
-    fn has_nothing_to_tell(&self, peer: Operator, lanes: &Lanes, cx: &Context) -> bool {
-        let first = self.first_statuses[peer.index()].as_ref();
-        self.sitting_out.contains(peer)
-            && first.is_none_or(|it| lanes.lane(cx.me).contains(&it.heads[cx.me.index()]))
+    fn review_disk(&mut self, lanes: &Lanes, is_decided: bool, cx: &Context) {
+        let quorum = cx.threshold.quorum();
+        if self.past.standing != Standing::InDoubt {
+            self.has_caught_up = self.confirmers(lanes, is_decided, cx).len() >= quorum;
+            return;
+        }
+        let Confirmers { running, reliable, all, .. } = self.answers.confirmers(is_decided, lanes, cx);
+        let peers = cx.threshold.size() - 1;
+        let confirmed = Standing::Confirmed(unwitnessed(lanes, cx));
+        self.past.standing = match running.len() + 1 >= quorum {
+            true if reliable.len() >= quorum || running.len() == peers => confirmed,
+            true if self.past.is_vouched => Standing::Sure,
+            true if all.len() == peers => confirmed,
+            _ => return,
+        };
+        self.has_caught_up = true;
+    }
+
+    /// The wait gives peers that know more the time to show it, with a batch or with the totals.
+    fn review_count(&mut self, lanes: &Lanes, is_decided: bool, cx: &Context) {
+        let Confirmers { running, cold, .. } = self.answers.confirmers(is_decided, lanes, cx);
+        let cold_operators = cold.len() + usize::from(self.past.is_cold);
+        if cold_operators < cx.threshold.quorum() || running.len() + 1 < cx.threshold.quorum() {
+            return;
+        }
+        let has_waited = cx.now() >= *self.cold_since.get_or_insert(cx.now()) + COUNT_WAIT_MS;
+        if has_waited && self.past.may_count && !lanes.lacks_own_batch() {
+            self.is_counted = true;
+            if !std::mem::replace(&mut self.has_caught_up, true) {
+                self.past.standing = Standing::Confirmed(Unwitnessed::Nothing);
+            }
+        }
     }
 
     /// Notes how much of this operator's lane its peers have, and returns whether that is the first of it. That never goes
@@ -174,8 +192,8 @@ impl Restart {
         self.has_caught_up
     }
 
-    pub fn may_ack(&self, cx: &Context) -> bool {
-        self.is_witnessed() && self.restraint(cx).may_ack()
+    pub fn may_ack(&self, lanes: &Lanes, cx: &Context) -> bool {
+        self.is_witnessed() && self.restraint(lanes, cx).may_ack()
     }
 
     /// Whether peers have some of its lane. A seal that only liars had heard could be forgotten unnoticed, and would not
@@ -185,17 +203,17 @@ impl Restart {
     }
 
     pub fn may_seal(&self, lanes: &Lanes, cx: &Context) -> bool {
-        self.is_witnessed() && self.restraint(cx).may_seal(lanes, cx)
+        self.is_witnessed() && self.restraint(lanes, cx).may_seal(lanes, cx)
     }
 
     /// How it may vote, if at all.
-    pub fn may_vote(&self, cx: &Context) -> Option<Voice> {
-        self.restraint(cx).voice().filter(|_| self.witnessed == Witnessed::Seal)
+    pub fn may_vote(&self, lanes: &Lanes, cx: &Context) -> Option<Voice> {
+        self.restraint(lanes, cx).voice().filter(|_| self.witnessed == Witnessed::Seal)
     }
 
     /// Whether it has yet to do something that it may do only after enough peers have.
     pub fn is_restrained(&self, lanes: &Lanes, cx: &Context) -> bool {
-        self.restraint(cx).binds(lanes.lane(cx.me).sealed)
+        self.restraint(lanes, cx).binds(lanes.lane(cx.me).sealed)
     }
 
     /// Whether this operator's own batches are taken from peers. One that is in doubt and lacks any has forgotten, and
@@ -229,28 +247,49 @@ impl Restart {
         self.has_booted() && self.past.standing != Standing::Rejoined
     }
 
-    /// This operator, and each peer whose first status showed nothing that is lacking here: of this operator's lane, of
-    /// the peer's own lane, or of the decision.
-    ///
-    /// A liar that claims more than there is can only leave itself out.
+    /// See [`Past::is_cold`].
+    pub fn is_cold(&self) -> bool {
+        self.past.is_cold
+    }
+
+    /// Whether the count could free it, so that any batch of its own that it has forgotten matters.
+    pub fn awaits_count(&self, lanes: &Lanes, cx: &Context) -> bool {
+        match self.has_caught_up {
+            true => self.is_restrained(lanes, cx),
+            false => self.past.standing == Standing::InDoubt,
+        }
+    }
+
+    pub fn impasse(&self, lanes: &Lanes, is_decided: bool, cx: &Context) -> Option<Impasse> {
+        if !self.awaits_count(lanes, cx) || self.owed.is_some() {
+            return None;
+        }
+        if lanes.lacks_own_batch() {
+            return Some(Impasse::HasForgotten);
+        }
+        let Confirmers { running, cold, .. } = self.answers.confirmers(is_decided, lanes, cx);
+        let stayed_up = OperatorSet::from_iter(running.iter().filter(|peer| !cold.contains(*peer)));
+        let lacking = cx.threshold.quorum().saturating_sub(cold.len() + usize::from(self.past.is_cold));
+        let would_do = running.len() + 1 >= cx.threshold.quorum() && (1..=stayed_up.len()).contains(&lacking);
+        (would_do && self.past.may_count).then_some(Impasse::StayedUp(stayed_up))
+    }
+
+    /// This operator, and each peer whose first status showed nothing that is lacking here.
     pub fn confirmers(&self, lanes: &Lanes, is_decided: bool, cx: &Context) -> OperatorSet {
         // A lane that is proven to have forked can never hold what peers have of its other branch.
         let has_forked = self.past.standing != Standing::InDoubt && lanes.lane(cx.me).convicted;
-        let confirms = |peer: &Operator| {
-            self.first_statuses[peer.index()].as_ref().is_some_and(|first| {
-                let has = |author: Operator| lanes.lane(author).contains(&first.heads[author.index()]);
-                let knows_decision = !first.decided || is_decided;
-                (has(cx.me) || has_forked) && (has(*peer) || lanes.lane(*peer).frozen) && knows_decision
-            })
-        };
-        cx.threshold.operators().filter(confirms).chain([cx.me]).collect()
+        self.answers.level(has_forked, is_decided, lanes, cx).iter().chain([cx.me]).collect()
     }
 
-    fn restraint(&self, cx: &Context) -> Restraint {
-        let is_lifted = self.past.is_vouched && cx.clock.since_cutoff_ms() >= VOUCHED_RESTRAINT_MS;
-        // A peer that has lost its log is one of the faults, and a liar in its place could say that it has booted.
-        let forgetful = self.booted.iter().chain(self.sitting_out.iter()).collect();
-        Restraint::new(if is_lifted { Standing::Sure } else { self.past.standing }, forgetful, cx)
+    fn restraint(&self, lanes: &Lanes, cx: &Context) -> Restraint {
+        let is_lifted =
+            self.is_counted || self.past.is_vouched && cx.clock.since_cutoff_ms() >= VOUCHED_RESTRAINT_MS;
+        match self.past.standing {
+            Standing::Confirmed(unwitnessed) if !is_lifted => {
+                Restraint::new(unwitnessed, self.answers.forgetful(lanes, cx), cx)
+            }
+            _ => Restraint::new(Unwitnessed::Nothing, OperatorSet::default(), cx),
+        }
     }
 }
 

@@ -7,7 +7,7 @@
 //! If more than `f` peers say so, the assumption is false, and the rest are too few to follow. It then acts freely, as all
 //! must after a blackout.
 
-use super::{Standing, Unwitnessed};
+use super::Unwitnessed;
 use crate::{Context, Lanes};
 use gridsum_protocol::{Operator, OperatorSet};
 
@@ -27,11 +27,9 @@ pub(super) struct Restraint {
 }
 
 impl Restraint {
-    pub fn new(standing: Standing, booted: OperatorSet, cx: &Context) -> Self {
-        let unwitnessed = match standing {
-            Standing::Confirmed(unwitnessed) if booted.len() <= cx.threshold.faults() => unwitnessed,
-            _ => Unwitnessed::Nothing,
-        };
+    pub fn new(unwitnessed: Unwitnessed, booted: OperatorSet, cx: &Context) -> Self {
+        let unwitnessed =
+            if booted.len() <= cx.threshold.faults() { unwitnessed } else { Unwitnessed::Nothing };
         Self { unwitnessed, booted }
     }
 

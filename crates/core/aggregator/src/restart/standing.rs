@@ -14,12 +14,24 @@ pub struct Past {
     pub is_first_start: bool,
     /// Whether its anchor, which has missed nothing of this interval, has found the disk whole. That stands in for a peer.
     pub is_vouched: bool,
+    /// Whether it has booted since the interval opened, and that was no first start. This outlasts the doubt.
+    pub is_cold: bool,
+    /// Whether a cold quorum may free it: its anchor has kept its disk since the interval opened and has taken this one's word,
+    /// `2f` peers know of no other machine, and the interval has no totals here.
+    pub may_count: bool,
 }
 
 /// What a round assumes until it is told.
 impl Default for Past {
     fn default() -> Self {
-        Self { standing: Standing::Sure, is_cleared: true, is_first_start: false, is_vouched: false }
+        Self {
+            standing: Standing::Sure,
+            is_cleared: true,
+            is_first_start: false,
+            is_vouched: false,
+            is_cold: false,
+            may_count: false,
+        }
     }
 }
 
@@ -30,7 +42,8 @@ pub enum Standing {
     #[default]
     Sure,
     /// The machine has booted since the interval opened, and a restored snapshot would look the same. It waits until
-    /// `2f + 1` peers that have not booted, or else all its peers, know no more of its lane than its disk does.
+    /// `2f + 1` peers that have not booted, or else all its peers, know no more of its lane than its disk does, or until
+    /// `2f + 1` cold operators do.
     InDoubt,
     /// Its operator has told it to take part whatever it has forgotten. It may fork its lane, which peers would then not
     /// follow, so it waits for no witnesses.

@@ -128,6 +128,7 @@ fn a_link_that_is_too_full_for_three_lanes_gets_a_trickle_of_reports_while_meter
             endorsements: OperatorSet::default(),
             piece: 0,
             booted: false,
+            cold: false,
             checking: false,
         };
         for operator in (3..3 + late_lanes).map(Operator) {

@@ -69,6 +69,7 @@ fn offence(reason: Misbehaviour, bench: &mut Bench) -> (Peer, Vec<Message>) {
                 sums,
                 endorsements,
                 booted: false,
+                cold: false,
                 checking: false,
             })
         }

@@ -134,6 +134,7 @@ fn a_slow_clock_does_not_keep_an_operator_from_tracing_what_honest_seals_reach()
         sums,
         endorsements,
         booted: false,
+        cold: false,
         checking: false,
     };
     for (from, to) in [(6, 2), (6, 3), (LIAR, 2), (LIAR, 3)] {

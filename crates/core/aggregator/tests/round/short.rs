@@ -156,6 +156,7 @@ fn wrong_tags_parities_and_ids_never_change_what_is_followed() {
                 endorsements,
                 piece: 0,
                 booted: false,
+                cold: false,
                 checking: false,
             }),
         );

@@ -25,7 +25,7 @@ impl Envelope {
             ) => 5_000,
             Self::Archive(ArchiveMessage::FilePiece(_)) => 100,
             Self::Archive(
-                ArchiveMessage::WantTime(_) | ArchiveMessage::Time(..) | ArchiveMessage::SitsOut(_),
+                ArchiveMessage::WantTime(_) | ArchiveMessage::Time(..) | ArchiveMessage::SitsOut(..),
             ) => 100,
             Self::Archive(ArchiveMessage::Lives(_) | ArchiveMessage::Tokens(_)) => 300,
             Self::Archive(ArchiveMessage::WantFreshTime(_) | ArchiveMessage::FreshTime(..)) => 300,

@@ -192,7 +192,7 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
         | ArchiveMessage::WantFile(..)
         | ArchiveMessage::WantTime(_)
         | ArchiveMessage::Time(..)
-        | ArchiveMessage::SitsOut(_)
+        | ArchiveMessage::SitsOut(..)
         | ArchiveMessage::WantFreshTime(_)
         | ArchiveMessage::FreshTime(..)
         | ArchiveMessage::WantList { .. }

@@ -50,7 +50,7 @@ use std::sync::Arc;
 ///
 /// It goes up, with a row in CHANGELOG.md, whenever the last release would misread a message or reach another result
 /// from it. The links' handshake and this byte's place never change, so versions from 13 on can name each other.
-pub const PEER_PROTOCOL: u8 = 14;
+pub const PEER_PROTOCOL: u8 = 15;
 
 /// No honest vote or certificate is longer.
 pub(crate) const ENGINE_MESSAGE_BYTES_MAX: usize = 16 << 10;
@@ -210,8 +210,8 @@ pub enum ArchiveMessage {
     WantTime(u64),
     /// The reply, with that nonce.
     Time(u64, gridsum_protocol::UnixMs),
-    /// The reply to a booted peer's status: the sender has lost its log of that interval, and will send none.
-    SitsOut(Interval),
+    /// The reply to a status: the sender sits that interval out, and will send none.
+    SitsOut(Interval, gridsum_aggregator::Absence),
     /// Asks for the evidence about an interval, but for these offences. The reply is one [`FilePiece`], with only the other proofs.
     WantEvidence(Interval, Vec<Offence>),
     /// Asks the receiver to sign the time with the root of some meters' nonces.

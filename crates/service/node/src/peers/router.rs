@@ -18,7 +18,7 @@ use crate::membership::reconfiguration::{self, Amendments};
 use crate::membership::{Membership, neighbours};
 use crate::publish::file_link::FileLink;
 use crate::publish::{backfill, catch_up};
-use crate::recovery::lives;
+use crate::recovery::{absence, lives};
 use crate::round::supervisor::Withheld;
 use crate::round::{RoundHandle, Rounds};
 use crate::worker::background::BackgroundWork;
@@ -119,10 +119,8 @@ impl<E: Runtime> Router<E> {
         }
         let is_taken = match envelope {
             Envelope::Round(interval, message) => {
-                if matches!(&message, Message::Status(status) if status.booted)
-                    && self.withheld.borrow().lost.contains(&interval)
-                {
-                    self.services.outbox.send([from], &Envelope::Archive(ArchiveMessage::SitsOut(interval)));
+                if matches!(message, Message::Status(_)) {
+                    self.answer_if_absent(interval, from);
                 }
                 let (round, peer) = self.round(interval, from)?;
                 round.events.send(Event::Message(peer, message)).await.is_ok()
@@ -168,12 +166,10 @@ impl<E: Runtime> Router<E> {
             Envelope::Archive(ArchiveMessage::Tokens(tags)) => {
                 return self.tokens.receive(from, tags).map(|()| 0);
             }
-            // Without an anchor, that peer may have been all that could show this machine to be a restored one.
-            Envelope::Archive(ArchiveMessage::SitsOut(_)) if self.services.anchor.client.is_none() => false,
-            Envelope::Archive(ArchiveMessage::SitsOut(interval)) => {
+            Envelope::Archive(ArchiveMessage::SitsOut(interval, absence)) => {
                 let (round, peer) = self.round(interval, from)?;
                 peer.slice == self.membership.slice()
-                    && round.events.send(Event::SitsOut(peer.operator)).await.is_ok()
+                    && round.events.send(Event::SitsOut(peer.operator, absence)).await.is_ok()
             }
             Envelope::Archive(ArchiveMessage::WantTime(nonce)) => {
                 let time = ArchiveMessage::Time(nonce, self.services.clock.read().wall_ms);
@@ -221,6 +217,15 @@ impl<E: Runtime> Router<E> {
         // The part that it was for has stopped. That is usual for an engine, which stops at its decision, before the
         // last votes come.
         if is_taken { Ok(0) } else { Err(DropReason::Unneeded) }
+    }
+
+    fn answer_if_absent(&self, interval: Interval, from: PublicKey) {
+        if self.rounds.get(interval).is_none()
+            && let Some(seat) = self.membership.seat(interval)
+            && let Some((peer, _)) = neighbours(&seat.committee, seat.me).find(|(_, it)| it.link_key == from)
+        {
+            absence::note_status(&self.services, &self.withheld.borrow(), interval, (peer.operator, from));
+        }
     }
 
     /// Waits until an interval's round, if it has one, has room for a message of this size.

@@ -171,7 +171,7 @@ impl<E: Runtime> CatchUp<E> {
             | ArchiveMessage::WantEvidence(..)
             | ArchiveMessage::WantTime(_)
             | ArchiveMessage::Time(..)
-            | ArchiveMessage::SitsOut(_)
+            | ArchiveMessage::SitsOut(..)
             | ArchiveMessage::WantFreshTime(_)
             | ArchiveMessage::FreshTime(..)
             | ArchiveMessage::FilePiece(_)

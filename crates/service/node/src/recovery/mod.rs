@@ -6,9 +6,11 @@
 //! | `lives` | from the peers, whether another machine has served in its name |
 //! | `anchoring`, `tail` | what its anchor remembers, and whether that can stand in for a peer's word |
 //! | `sitting_out` | from these, which intervals it must stay out of |
+//! | `absence` | what it tells peers in those |
 //! | `stance` | whether it has voted for a change or abstained |
 //! | `clock` | whether the wall clock can be believed |
 
+pub(crate) mod absence;
 pub(crate) mod anchoring;
 pub(crate) mod clock;
 pub(crate) mod io;

@@ -3,11 +3,13 @@
 use super::gate::Gate;
 use crate::Runtime;
 use crate::recovery::tail::TailKey;
+use crate::storage::StoreError;
 use crate::worker::services::Services;
-use gridsum_anchor::{Client, Refusal, Stamp, Start, Topic};
+use gridsum_aggregator::Anchored;
+use gridsum_anchor::{Client, Refusal, Stamp, Start, StoreId, Topic};
 use gridsum_protocol::{Interval, wire};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::oneshot;
 
@@ -48,15 +50,18 @@ pub(crate) struct CellWriter<E: Runtime> {
     pub gate: Arc<Gate>,
     pub key: TailKey,
     pub starts: Arc<Starts>,
+    /// The store that took the round's first write, and so found nothing forgotten.
+    pub store: Arc<OnceLock<StoreId>>,
     /// Whether the worker has written enough before this round that an anchor cannot be blank.
     pub has_history: bool,
 }
 
 impl<E: Runtime> CellWriter<E> {
-    /// Ends only if the interval must be sat out.
-    pub async fn run(self, context: E, ground: Ground) -> Result<(), Refused> {
+    /// Ends only if the interval must be sat out, or the record cannot be written.
+    pub async fn run(self, context: E, ground: Ground) -> anyhow::Result<()> {
         let (services, topic) = (&self.services, Topic::Interval(self.interval));
         let has_rejoined = matches!(ground, Ground::Rejoined);
+        let mut is_recovering = matches!(ground, Ground::Followed(..));
         let mut from = match ground {
             Ground::Disk => self.read(self.has_history).await?,
             Ground::Rejoined => self.client.read(topic).await.cell.stamp(),
@@ -65,7 +70,7 @@ impl<E: Runtime> CellWriter<E> {
                 Err(_) => return Ok(()),
             },
         };
-        let (mut store, mut is_chained, mut idle) = (None, true, IDLE);
+        let (mut is_chained, mut idle) = (true, IDLE);
         loop {
             tokio::select! {
                 biased;
@@ -82,14 +87,17 @@ impl<E: Runtime> CellWriter<E> {
                 Ok(written) => {
                     let took_ms = services.monotonic_ms().saturating_sub(began_ms);
                     services.outbox.disk.note_anchor(took_ms);
-                    if store.is_none() && took_ms > PROMPT_MS {
+                    if self.store.get().is_none() && took_ms > PROMPT_MS {
                         idle = Duration::ZERO;
                     }
-                    is_chained &= *store.get_or_insert(written.about.store) == written.about.store
+                    is_chained &= *self.store.get_or_init(|| written.about.store) == written.about.store
                         && !written.was_behind;
                     if is_chained {
                         let start = written.about.start(services.now());
                         self.starts.lock().get_or_insert([start; 2])[1] = start;
+                    }
+                    if std::mem::take(&mut is_recovering) {
+                        self.end_recovery(&cell).await?;
                     }
                     self.gate.open_to(mark);
                     self.gate.note_taken(parcel);
@@ -110,9 +118,18 @@ impl<E: Runtime> CellWriter<E> {
                     self.gate.note_taken(parcel);
                     from
                 }
-                Err(refusal) => return Err(Refused::Write(refusal)),
+                Err(refusal) => return Err(Refused::Write(refusal).into()),
             };
         }
+    }
+
+    /// Makes the recovered log the record's own. Until the anchor has taken it, a restart or a refusal must begin the recovery again.
+    async fn end_recovery(&self, cell: &Anchored) -> Result<(), StoreError> {
+        let record = &self.services.participation;
+        record.adopt_log(self.interval, cell.votes.iter().map(|vote| vote.id).collect()).await?;
+        record.note(self.interval, cell.entries, 0).await?;
+        self.services.anchor.end_lapse(self.interval);
+        Ok(())
     }
 
     /// The stamp of the cell, if the disk accounts for it. An answer may be stale, and then the write from it is refused.

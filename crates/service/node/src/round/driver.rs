@@ -25,11 +25,11 @@ use gridsum_aggregator::message::Message;
 use gridsum_aggregator::{
     Action, Counters, Event, Past, Phase, Progress, Record, Remembered, Round, Seat, Standing,
 };
-use gridsum_anchor::Start;
+use gridsum_anchor::{Start, StoreId};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Interval, UnixMs};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -158,15 +158,15 @@ pub(crate) fn spawn<E: Runtime>(
             None if past.standing == Standing::Rejoined && entries_needed == 0 => Ground::Rejoined,
             None => Ground::Disk,
         };
-        let (gate, anchor_starts) =
-            (client.as_ref().map(|_| Gate::new(seat.me.operator, remembered)), Arc::default());
+        let gate = client.as_ref().map(|_| Gate::new(seat.me.operator, remembered));
+        let (anchor_starts, anchor_store) = (Arc::default(), Arc::default());
         let cell = client.zip(gate.clone()).map(|(client, gate)| {
             let heads = seat.threshold().operators().zip(round.heads()).collect();
             gate.note_log(Vec::new(), heads, vec![round.take_tails()]);
             journalled.0.into_iter().for_each(|artifact| gate.note_artifact(artifact));
             let (key, starts) = (TailKey::new(&seat, interval), Arc::clone(&anchor_starts));
-            let cell =
-                CellWriter { services: services.clone(), client, interval, gate, key, starts, has_history };
+            let (services, store) = (services.clone(), Arc::clone(&anchor_store));
+            let cell = CellWriter { services, client, interval, gate, key, starts, store, has_history };
             context.child("cell").spawn(move |context| cell.run(context, ground))
         });
 
@@ -196,6 +196,7 @@ pub(crate) fn spawn<E: Runtime>(
             interval,
             round,
             anchor_starts,
+            anchor_store,
             is_vouched: false,
             admission: own.admission.clone(),
             progress,
@@ -210,7 +211,7 @@ pub(crate) fn spawn<E: Runtime>(
         futures::try_join!(
             async { anyhow::Ok(writer.await??) },
             async { Ok(engine.await??) },
-            async { Ok(OptionFuture::from(cell).await.transpose()?.transpose()?) },
+            async { OptionFuture::from(cell).await.transpose()?.transpose() },
             driver.run(incoming, turns),
         )
         .map(drop)
@@ -225,12 +226,11 @@ pub(crate) fn past<E: Runtime>(services: &Services<E>, committee: &Committee, in
     let clearance = services.lives.clearance(committee);
     let (standing, is_first_start) =
         (services.participation.standing(interval), services.participation.is_first_start());
+    let past = Past { is_first_start, is_cold: services.participation.is_cold(interval), ..Past::default() };
     match services.outbox.hook.is_reckless() {
-        true => Past { standing: Standing::Rejoined, is_cleared: true, is_first_start, is_vouched: false },
-        false => {
-            let is_cleared = !is_pending && clearance.suffices_for(standing);
-            Past { standing, is_cleared, is_first_start, is_vouched: false }
-        }
+        // A liar that says it is cold brings a restored machine nearer to the count.
+        true => Past { standing: Standing::Rejoined, is_cold: true, ..past },
+        false => Past { standing, is_cleared: !is_pending && clearance.suffices_for(standing), ..past },
     }
 }
 
@@ -243,6 +243,7 @@ struct Driver<E: Runtime> {
     round: Round,
     /// Set once the anchor has found the disk whole.
     anchor_starts: Arc<Starts>,
+    anchor_store: Arc<OnceLock<StoreId>>,
     is_vouched: bool,
     admission: Arc<AdmissionQueue>,
     progress: watch::Sender<Option<Progress>>,
@@ -424,7 +425,16 @@ impl<E: Runtime> Driver<E> {
         // Statuses can come before the first heartbeats. A round that took part without those could not end its admission.
         let has_heard_clocks = services.clock.limit_ms(&services.participation) > 0;
         let (is_cleared, is_vouched) = (past.is_cleared && has_heard_clocks, self.is_vouched);
-        self.handle(Event::Past(Past { is_cleared: is_cleared || is_vouched, is_vouched, ..past }));
+        let takes_count = |store| anchoring::allows_count(services, &self.membership, interval, store);
+        let may_count = has_heard_clocks
+            && !services.archive.is_published(interval)
+            && self.anchor_store.get().is_some_and(takes_count);
+        self.handle(Event::Past(Past {
+            is_cleared: is_cleared || is_vouched,
+            is_vouched,
+            may_count,
+            ..past
+        }));
     }
 
     /// Every signer has the first slice's list, so only the others can need this.

@@ -89,6 +89,7 @@ mod tests {
             may_force: true,
             is_forced: true,
             is_restrained,
+            impasse: None,
             backlog: 0,
             unanswered: 0,
             lane_entries: Vec::new(),

@@ -186,16 +186,13 @@ impl<E: Runtime> ActionWriter<E> {
             if has_recovered || held_back.iter().any(binds) {
                 self.anchor_entries();
             }
-            if has_recovered {
-                let votes = self.gate.iter().flat_map(|gate| gate.cell().1.votes);
-                participation.adopt_log(self.interval, votes.map(|vote| vote.id).collect()).await?;
+            // The cell's writer adopts the log in the record. It must not grow meanwhile.
+            if let Some((recovered, gate)) = recovered.take_if(|_| has_recovered).zip(self.gate.as_ref()) {
+                let _ = recovered.send(());
+                gate.passed(gate.last_entry()).await;
             }
             // Any action may rest on any entry before it, so a log that has lost even one must show as short.
             participation.note(self.interval, synced, self.membership.oldest_live()).await?;
-            if let Some(recovered) = recovered.take_if(|_| has_recovered) {
-                self.services.anchor.end_lapse(self.interval);
-                let _ = recovered.send(());
-            }
             if let Some(standing) = confirmed {
                 participation.confirm(self.interval, standing).await?;
             }

@@ -67,6 +67,7 @@ fn request(plot: &mut Plot, interval: Interval, turn: u32) -> Option<Envelope> {
                 endorsements: nobody,
                 piece: 0,
                 booted: false,
+                cold: true,
                 checking: false,
             })
         }

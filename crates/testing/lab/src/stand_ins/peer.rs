@@ -110,8 +110,16 @@ impl<'a> StandIn<'a> {
             self.lane.push(batch);
         }
         let (heads, [sums, endorsements]) = (self.heads.clone(), [OperatorSet::default(); 2]);
-        let status =
-            Status { heads, decided: false, piece: 0, sums, endorsements, booted: false, checking: true };
+        let status = Status {
+            heads,
+            decided: false,
+            piece: 0,
+            sums,
+            endorsements,
+            booted: false,
+            cold: false,
+            checking: true,
+        };
         self.send(Envelope::Round(0, Message::Status(status)));
     }
 

@@ -206,6 +206,20 @@ impl Plan {
         draft.plan
     }
 
+    /// `f` operators are gone for good. All clocks jump ahead for so long in an open interval, and one more operator then reboots.
+    pub fn boot_after_all_clocks_jumped(lasts_ms: u64) -> Self {
+        let (mut draft, host, opening_ms) = Draft::one_beside_absent();
+        let (everyone, at) = (draft.plan.everyone(), Start::At(opening_ms + 100));
+        draft.strike(everyone, Effect::Skew { ahead_ms: 60_000 }, at, Some(lasts_ms));
+        draft.strike(everyone, Effect::Anchor(AnchorFault::Ahead { ms: 60_000 }), at, Some(lasts_ms));
+        // Otherwise the interval would be over before the jump.
+        let held = Effect::Withhold { to: everyone, kind: Cue::Vote };
+        draft.strike(everyone, held, at, Some(lasts_ms + 600));
+        draft.strike(host, Effect::Kill(Loss::Boot), Start::At(opening_ms + lasts_ms + 500), Some(200));
+        draft.plan.owes_receipts = false;
+        draft.plan
+    }
+
     /// `f` operators are gone for good, and one more reboots in an open interval. Its anchor's answers take 100 ms, but
     /// those that it makes so long after the boot take 3 s.
     pub fn boot_with_a_slow_answer(after_ms: u64) -> Self {
@@ -474,7 +488,7 @@ impl Plan {
 }
 
 impl Draft {
-    fn of_seven() -> Self {
+    pub(super) fn of_seven() -> Self {
         (0..).map(Plan::draft).find(|it| it.plan.threshold.size() == 7).expect("the seeds do not end")
     }
 

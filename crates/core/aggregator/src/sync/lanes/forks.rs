@@ -22,7 +22,7 @@ pub(in crate::sync) fn requests_for_proof(status: &Status, lanes: &Lanes, cx: &C
 }
 
 /// If a peer's head of this operator's own lane is not here, a request for the last batch that both should have. A
-/// restart forgets the proof of a fork, and peers do not send it again.
+/// restart forgets the proof of a fork, and peers send it again only after a boot.
 pub(in crate::sync) fn request_for_own_proof(
     status: &Status,
     lanes: &Lanes,
@@ -32,6 +32,23 @@ pub(in crate::sync) fn request_for_own_proof(
     let after = own.head().batches.min(theirs.batches).checked_sub(1)?;
     let order = Order { request: 0, bytes: 0, whole: true };
     (!own.convicted && !own.contains(&theirs)).then_some(Message::Pull { author: cx.me, after, order })
+}
+
+/// If a peer's head of this operator's own lane is not here, a request for that batch. It would show the disk to be old.
+pub(in crate::sync) fn request_for_own_batch(
+    status: &Status,
+    lanes: &Lanes,
+    cx: &Context,
+) -> Option<Message> {
+    let head = status.heads[cx.me.index()];
+    let (after, order) = (head.batches.checked_sub(1)?, Order { request: 0, bytes: 0, whole: true });
+    let is_news = !lanes.lane(cx.me).contains(&head) && !lanes.lacks_own_batch();
+    is_news.then_some(Message::Backfill { head, after, order })
+}
+
+/// Every proof that is held here. A peer that has booted has forgotten them, and would wait for the forkers' word.
+pub(in crate::sync) fn proofs(lanes: &Lanes, cx: &Context) -> impl Iterator<Item = Message> {
+    cx.threshold.operators().filter_map(|author| lanes.lane(author).proof.clone()).map(Message::Fork)
 }
 
 /// Checks a proof that a peer has sent, and acts on it.
@@ -52,7 +69,7 @@ pub(in crate::sync) fn receive_proof(
 /// Stops following the author, passes the proof on to all peers, and publishes it.
 pub(super) fn convict(links: Box<[Link; 2]>, lanes: &mut Lanes, cx: &mut Context) {
     cx.counters.forks += 1;
-    lanes.convict(links[0].author);
+    lanes.convict_by(links.clone());
     cx.broadcast(Message::Fork(links.clone()));
     cx.act(Action::Accuse(Evidence::Fork(links)));
 }

@@ -139,7 +139,7 @@ fn context() -> Context {
 fn status(author: u8, head: Head) -> Status {
     let (mut heads, (decided, sums, endorsements)) = (vec![Head::default(); 7], Default::default());
     heads[Operator(author).index()] = head;
-    Status { heads, decided, piece: 0, sums, endorsements, booted: false, checking: false }
+    Status { heads, decided, piece: 0, sums, endorsements, booted: false, cold: false, checking: false }
 }
 
 /// A branch of a lane from its start, each batch with the head that it makes.

@@ -70,6 +70,7 @@ impl Rig {
     fn progress_to(&self, phase: Phase, backlog: usize, time_of_day: u64) {
         let progress = Progress {
             is_restrained: false,
+            impasse: None,
             phase,
             waiting_for: Default::default(),
             may_force: false,

@@ -13,8 +13,9 @@ mod whole;
 
 pub use first::FirstAnchor;
 
-use super::stance;
+use super::lives::Clearance;
 use super::tail::{Returned, TailKey};
+use super::{absence, stance};
 use crate::Runtime;
 use crate::consensus::votes::Journalled;
 use crate::consensus::voting_scheme;
@@ -25,7 +26,7 @@ use crate::storage::StoreError;
 use crate::worker::services::{Services, Views};
 use commonware_runtime::Handle;
 use gridsum_aggregator::{Anchored, Remembered};
-use gridsum_anchor::{Client, Item, Read, Stamp, Start, Topic};
+use gridsum_anchor::{Client, Item, Read, Stamp, Start, StoreId, Topic};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::lane::{Batch, Head};
 use gridsum_protocol::{Interval, UnixMs, wire};
@@ -37,7 +38,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use tokio::sync::{mpsc, watch};
 use umpire::Umpire;
-use voucher::Voucher;
+use voucher::{Kept, Voucher};
 use whole::{READS_MAX, Sighting, Whole};
 
 /// How long after a start the anchor may stand in for a peer. Peers that are there have answered by then, and their word
@@ -57,6 +58,8 @@ pub(crate) fn spawn<E: Runtime>(
         let (services, membership, client) = (services.clone(), membership.clone(), client.clone());
         tasks.push(context.child("stances").spawn(|it| stance::keep_cell(it, services, membership, client)));
     }
+    let (absent, reader) = (services.clone(), client.clone());
+    tasks.push(context.child("absence").spawn(|context| absence::answer_from_cells(context, absent, reader)));
     let umpire = Umpire { services: services.clone(), heartbeats: heartbeats.clone() };
     let refill = Refill {
         services: services.clone(),
@@ -80,6 +83,8 @@ pub(crate) struct Anchoring {
     first: Mutex<Option<FirstAnchor>>,
     /// What the anchor was last found to be. It may have gone back since.
     whole: Mutex<Option<Whole>>,
+    /// Since when it was last found to have kept its disk, breaks or no breaks.
+    kept: Mutex<Option<Kept>>,
     /// The stamp of the write by which this process last found that.
     written: Mutex<Option<Stamp>>,
     /// Whether `whole` reaches back over a restart. The anchor may then lack writes that only this process remembers.
@@ -94,6 +99,7 @@ pub(crate) struct Anchoring {
     /// For intervals that are sat out on suspicion, whether the anchor has vouched that the worker said nothing in them.
     silences: Mutex<BTreeMap<Interval, bool>>,
     pub poll: umpire::Poll,
+    pub askers: absence::Askers,
     /// The lists and stubs that are known to be on the shelf.
     pub long_items: Mutex<Vec<Item>>,
 }
@@ -194,6 +200,11 @@ impl Anchoring {
         self.whole.lock().is_some_and(|it| it.since <= opening)
     }
 
+    /// The anchor's store, if that has had all of this worker's writes since then. It may have been restored from a backup.
+    pub fn store_kept_since(&self, opening: UnixMs) -> Option<StoreId> {
+        self.kept.lock().filter(|it| it.since <= opening).map(|it| it.store)
+    }
+
     /// Whether an answer, which showed this start, came from an anchor that has missed nothing of an interval.
     pub fn vouches(&self, opening: UnixMs, start: Start) -> bool {
         self.whole.lock().is_some_and(|it| it.since <= opening && it.has_answered(start))
@@ -209,6 +220,24 @@ pub(crate) fn may_stand_in<E: Runtime>(
     services.anchor.has_missed_nothing_since(membership.opening(interval))
         && services.monotonic_ms() >= services.anchor.started_ms + STAND_IN_MS
         && services.lives.lacks_one_note_at_most(&membership.committee_at(interval))
+}
+
+/// Whether a cold quorum may free a round whose disk this store has found whole.
+///
+/// Such an anchor refuses a restored node, unless it was restored too. The count also stands in for the last note of a life,
+/// but clears no machine that has moved.
+pub(crate) fn allows_count<E: Runtime>(
+    services: &Services<E>,
+    membership: &Membership,
+    interval: Interval,
+    store: &StoreId,
+) -> bool {
+    let (lives, committee) = (&services.lives, membership.committee_at(interval));
+    services.anchor.store_kept_since(membership.opening(interval)).as_ref() == Some(store)
+        && !permit::is_pending(services)
+        && !lives.has_rival()
+        && lives.clearance(&committee) >= Clearance::Cleared
+        && lives.lacks_one_note_at_most(&committee)
 }
 
 /// An interval's cell, unless the anchor may have missed something since its `opening`.
@@ -266,7 +295,9 @@ pub(crate) async fn follow<E: Runtime>(
             let scheme = voting_scheme(&seat.committee, &seat.scope(interval), &seat.secrets.signing);
             (batches, scheme.and_then(|scheme| Journalled::of_cell(&cell, artifacts, &scheme)))
         }
-        None => (Vec::new(), (!cell.has_votes()).then(Journalled::default)),
+        None if read.cell.version == 0 => (Vec::new(), Some(Journalled::default())),
+        // Only the seat opens the tail. The record now asks for a recovery, which the voucher begins once there is one.
+        None => return Ok(services.participation.disown_log(interval).await?),
     };
     let journal = journal.ok_or(Unfollowable::Voted(interval))?;
     services.participation.disown_log(interval).await?;

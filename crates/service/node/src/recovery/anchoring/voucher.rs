@@ -5,6 +5,11 @@
 //! start. Only a machine that peers have cleared begins that cell, or a blank one at the first anchor. Any break begins it anew.
 //!
 //! A machine that serves on the anchor's word may do that too, if its process finds the cell just as it wrote it.
+//!
+//! A break that only clocks show may be a clock's mistake. So the cell remembers what held before. That holds again if a later
+//! look finds no break since then, and peers' clocks bear that out.
+//!
+//! The cell also says since when the anchor has [`Kept`] its disk, which no restart ends.
 
 use super::whole::{READS_MAX, Sighting, Whole};
 use super::{Refill, Umpire, follow, permit, read_vouched, shows_silence};
@@ -15,8 +20,8 @@ use crate::round::supervisor::Withheld;
 use crate::worker::services::Services;
 use crate::{Life, Runtime};
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_anchor::{About, Client, Read, Topic};
-use gridsum_protocol::{UnixMs, wire};
+use gridsum_anchor::{About, Client, Read, StoreId, Topic};
+use gridsum_protocol::{Interval, UnixMs, wire};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -34,12 +39,31 @@ struct Acquaintance {
     whole: Whole,
     /// The [`Umpire`]'s limit on the anchor's start. Cells of the first format end before it.
     peers_limit: Option<UnixMs>,
+    /// The anchor's name for the run that was whole. Cells of the second format end before it.
+    run: Option<u64>,
+    /// What held, with its limit, before a break in the same run.
+    disputed: Option<(Whole, UnixMs)>,
+    kept: Option<Kept>,
+}
+
+/// A store that has had all of this worker's writes since some time, unless it has been restored.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Kept {
+    pub store: StoreId,
+    pub since: UnixMs,
 }
 
 impl Acquaintance {
+    /// Each field that an earlier format lacks is a zero.
     fn of(read: &Read) -> Option<Self> {
-        let (content, none) = (&read.cell.content[..], wire::encode(&None::<UnixMs>));
-        wire::decode_versioned(content).or_else(|_| wire::decode_versioned(&[content, &none].concat())).ok()
+        let padded =
+            |zeros| wire::decode_versioned(&[&read.cell.content[..], &[0; 4][..zeros]].concat()).ok();
+        [0, 3, 4].into_iter().find_map(padded)
+    }
+
+    /// A run without a break has kept its disk too, which is all that an earlier format says.
+    fn kept_by(&self, store: StoreId) -> Option<Kept> {
+        Some(self.kept.unwrap_or(Kept { store, since: self.whole.since })).filter(|it| it.store == store)
     }
 }
 
@@ -71,6 +95,7 @@ impl<E: Runtime> Voucher<E> {
 
     async fn keep_cell(&self, context: &E, client: Client) {
         let mut last: Option<(Machine, MonotonicMs)> = None;
+        let (mut version, mut tried) = (0, Vec::new());
         loop {
             let (machine, now) = (self.machine(), self.services.monotonic_ms());
             let is_due = last.is_none_or(|(before, at)| before != machine || now >= at + RENEW_MS);
@@ -81,12 +106,17 @@ impl<E: Runtime> Voucher<E> {
                 if is_cleared {
                     probe(&client).await;
                 }
-                let whole = self.renew(&client, Machine { is_cleared, ..machine }, is_broken).await;
+                let found =
+                    self.renew(&client, Machine { is_cleared, ..machine }, is_broken, &mut version).await;
+                let (whole, kept) = found.unwrap_or_default();
+                *self.services.anchor.kept.lock() = kept;
                 *self.services.anchor.whole.lock() = whole;
                 self.services.anchor.is_broken_off.fetch_or(is_broken && whole.is_some(), SeqCst);
                 last = Some((machine, now));
-                self.recover().await;
+                self.recover_if_holding_up().await;
+                tried.clear();
             }
+            self.recover_lost(&mut tried).await;
             self.services.participation.note_sole_anchor(self.sole_since());
             self.look_for_silences(&client).await;
             context.sleep(PERIOD).await;
@@ -118,23 +148,27 @@ impl<E: Runtime> Voucher<E> {
         }
     }
 
-    /// Starts to recover an interval that holds up later ones, and any whose log was lost in the vote. A recovery that has been
-    /// refused begins again, since a write of the process that lost the log may have landed meanwhile.
+    /// Starts to recover any log that was lost in the vote. Takes up any recovery that was begun, and that a restart, the lack of
+    /// a seat or a refusal has ended: a write of the process that lost the log may have landed meanwhile.
+    async fn recover_lost(&self, tried: &mut Vec<Interval>) {
+        let is_begun = |interval| self.services.participation.has_disowned_log(interval);
+        let due = {
+            let withheld = self.withheld.borrow();
+            let is_due = |it: &Interval| !tried.contains(it) && (withheld.lost.contains(it) || is_begun(*it));
+            Vec::from_iter(withheld.absent.iter().copied().filter(is_due))
+        };
+        for interval in due {
+            tried.push(interval);
+            let _ = follow(&self.services, &self.membership, interval, is_begun(interval)).await;
+        }
+    }
+
+    /// Starts to recover an interval that holds up later ones.
     ///
     /// Without a vote it waits so long because its lane will end without the reports that it has lost, and liars could use that
     /// lane to leave out a reading that two slow honest peers hold.
-    async fn recover(&self) {
-        let (holding_up, lost) = {
-            let withheld = self.withheld.borrow();
-            (
-                withheld.holding_up,
-                Vec::from_iter(withheld.sitting_out.iter().copied().filter(|it| withheld.lost.contains(it))),
-            )
-        };
-        for interval in lost {
-            let _ = follow(&self.services, &self.membership, interval, false).await;
-        }
-        let Some(interval) = holding_up else { return };
+    async fn recover_if_holding_up(&self) {
+        let Some(interval) = self.withheld.borrow().holding_up else { return };
         if let Err(why) = follow(&self.services, &self.membership, interval, true).await {
             tracing::warn!(
                 interval,
@@ -161,6 +195,9 @@ impl<E: Runtime> Voucher<E> {
             life: Life::default(),
             whole,
             peers_limit: None,
+            run: None,
+            disputed: None,
+            kept: None,
         });
         Acquaintance::of(read).or(unused).filter(|it| record.has_had(it.life))
     }
@@ -189,56 +226,94 @@ impl<E: Runtime> Voucher<E> {
         }
     }
 
-    /// Whether the anchor has lost no time since it was `known`.
-    async fn has_run_on(&self, known: Acquaintance, seen: Sighting) -> bool {
-        match known.peers_limit.filter(|_| known.whole.is_disputed(seen)) {
+    /// The longest that the anchor can be shown to have lost no time, by what was `known`.
+    async fn unbroken(&self, known: Acquaintance, seen: Sighting) -> Option<Acquaintance> {
+        if known.run.is_some_and(|run| run != seen.about.run) {
+            return None;
+        }
+        if let Some((whole, limit)) = known.disputed.filter(|(whole, _)| whole.has_answered(seen.start()))
+            && self.umpire.upholds(seen.about, limit).await
+        {
+            return Some(Acquaintance { whole, peers_limit: Some(limit), disputed: None, ..known });
+        }
+        let has_run_on = match known.peers_limit.filter(|_| known.whole.is_disputed(seen)) {
             Some(limit) => self.umpire.upholds(seen.about, limit).await,
             None => known.whole.has_answered(seen.start()),
-        }
+        };
+        has_run_on.then_some(known)
     }
 
-    /// Writes the cell again, and returns since when it has had no break.
-    async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<Whole> {
+    /// Writes the cell again. Returns since when the anchor has had no break, and since when it has kept its disk. `version` is
+    /// the last that this process wrote.
+    async fn renew(
+        &self,
+        client: &Client,
+        machine: Machine,
+        is_broken: bool,
+        version: &mut u64,
+    ) -> Option<(Option<Whole>, Option<Kept>)> {
         let asked = self.services.monotonic_ms();
         let (read, seen) = self.read(client).await?;
         self.services.anchor.first.lock().take_if(|first| first.has_ended(seen));
         self.note_use(read.about, Acquaintance::of(&read));
-        let (own, now) = (self.own(&read, seen), seen.answered);
-        let unbroken = match own.filter(|it| !is_broken && self.services.participation.is_latest(it.life)) {
-            Some(known) if self.has_run_on(known, seen).await => Some(known),
-            _ => None,
+        let (own, now, store) = (self.own(&read, seen), seen.answered, read.about.store);
+        let latest = own.filter(|it| !is_broken && self.services.participation.is_latest(it.life));
+        let unbroken = match latest {
+            Some(known) => self.unbroken(known, seen).await,
+            None => None,
         };
         self.services.participation.note_anchor_as_left(unbroken.is_some());
         permit::review(&self.services, &self.membership, unbroken.is_some()).await.ok()?;
         let peers_limit = self.umpire.limit(seen.about, asked).or(unbroken.and_then(|it| it.peers_limit));
-        let acquaintance =
-            |life, since| Some(Acquaintance { life, whole: Whole::new(since, seen), peers_limit });
         let outlasted =
             self.outlasted(&read).filter(|_| unbroken.is_none() && !is_broken && !machine.is_cleared);
-        let next = match (unbroken, machine.life) {
-            (Some(known), life) => acquaintance(life.unwrap_or(known.life), known.whole.since),
-            (None, Some(life)) if machine.is_cleared && read.cell.version > 0 || outlasted.is_some() => {
-                acquaintance(life, now)
+        let run = Some(seen.about.run);
+        let disputed = match unbroken {
+            Some(known) => known.disputed,
+            None => latest
+                .filter(|it| it.run == run)
+                .and_then(|it| it.disputed.or(Some(it.whole).zip(it.peers_limit))),
+        };
+        let has_kept = !is_broken && read.cell.version >= *version;
+        let still_kept = own.filter(|_| has_kept).and_then(|it| it.kept_by(store));
+        let kept = still_kept.or(Some(Kept { store, since: now }));
+        let acquaintance =
+            |life, whole, peers_limit| Acquaintance { life, whole, peers_limit, run, disputed, kept };
+        let next = match (unbroken, own, machine.life) {
+            (Some(known), _, life) => Some(acquaintance(
+                life.unwrap_or(known.life),
+                Whole::new(known.whole.since, seen),
+                peers_limit,
+            )),
+            (.., Some(life)) if machine.is_cleared && read.cell.version > 0 || outlasted.is_some() => {
+                Some(acquaintance(life, Whole::new(now, seen), peers_limit))
             }
             // The break must outlast this process.
-            (None, _) if own.is_some() => None,
+            (_, Some(own), life) => {
+                let life = life.filter(|_| disputed.is_some()).unwrap_or(own.life);
+                still_kept.map(|_| acquaintance(life, Whole::NONE, None))
+            }
             // Another machine's cell can still vouch.
-            (None, _) if !read.cell.content.is_empty() => return None,
-            (None, _) => return self.services.participation.withdraw_permit().await.ok().and(None),
+            _ if !read.cell.content.is_empty() => return None,
+            _ => return self.services.participation.withdraw_permit().await.ok().and(None),
         };
         if next.is_some() && !self.services.participation.has_permitted() {
             self.services.participation.permit(self.services.monotonic_ms(), now).await.ok()?;
         }
         let content = next.as_ref().map(wire::encode_versioned).unwrap_or_default();
         let written = client.write(Topic::Machine, read.cell.stamp(), content, 0).await.ok()?;
+        *version = written.stamp.version;
         self.note_use(written.about, next.filter(|_| !written.was_behind));
         // Until the cell names this machine, an earlier one would take it for its own.
-        let next = next.filter(|_| machine.life.is_some());
-        let whole = next.filter(|_| written.about.store == read.about.store && !written.was_behind)?.whole;
+        let next = next.filter(|it| Some(it.life) == machine.life);
+        let next = next.filter(|_| written.about.store == store && !written.was_behind)?;
+        if next.whole.since == Whole::NONE.since {
+            return Some((None, next.kept));
+        }
         *self.services.anchor.written.lock() = Some(written.stamp);
         self.services.anchor.is_outlasted.store(outlasted.is_some(), SeqCst);
         // Only this process knows that it has forgotten nothing of an interval that opened during the break.
-        Some(outlasted.map_or(whole, |since| Whole::new(since, seen)))
+        Some((Some(outlasted.map_or(next.whole, |since| Whole::new(since, seen))), next.kept))
     }
 
     /// Since when the anchor had been whole at this process's last write, if the cell is still just that.
@@ -269,5 +344,14 @@ mod tests {
             Acquaintance::of(&Read { cell, floor: 0, about }).unwrap();
         assert_eq!((whole.since, peers_limit), (500, None));
         assert_eq!([[20, 30], [20, 31]].map(|start| whole.has_answered(start)), [true, false]);
+    }
+
+    #[test]
+    fn a_cell_of_the_second_format_has_been_kept_for_as_long_as_it_was_whole() {
+        let content = wire::encode_versioned(&(7_u64, 500_u64, [20_u64, 30], Some(40_u64)));
+        let read = Read { cell: Cell { version: 1, content }, floor: 0, about: About::default() };
+        let held = Acquaintance::of(&read).unwrap();
+        assert_eq!((held.peers_limit, held.run), (Some(40), None));
+        assert_eq!(held.kept_by([1; 16]).map(|it| it.since), Some(500));
     }
 }

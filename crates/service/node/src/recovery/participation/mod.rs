@@ -60,6 +60,8 @@ struct Shared {
     votes: Mutex<SentVotes>,
     /// Where the time is left to the next process.
     time_file: OnceLock<PathBuf>,
+    /// The same in a simulator, whose processes share this value until a boot.
+    simulated_time: Mutex<Option<KeptTime>>,
     /// The newest interval that had opened at the first start in this boot.
     doubted_through: Mutex<Option<Interval>>,
     /// Whether `2f` peers have told this process that they know of no other machine that has served.
@@ -268,6 +270,11 @@ impl Participation {
         Some(interval) <= *self.shared.doubted_through.lock()
     }
 
+    /// Whether the machine has booted since an interval opened, other than for its first start.
+    pub(crate) fn is_cold(&self, interval: Interval) -> bool {
+        self.is_doubted(interval) && !self.is_first_start()
+    }
+
     /// Whether the worker's part in an interval may rest on its operator's word, even if the record is in no doubt.
     pub(crate) fn has_rejoined(&self, interval: Interval) -> bool {
         let Assurance { standings, rejoined_ahead: (first, end), .. } = &self.shared.known.lock().assurance;
@@ -377,6 +384,11 @@ impl Participation {
     /// Records that no log of this interval is to be gone on with, however long it grows, until [`Self::adopt_log`].
     pub(crate) async fn disown_log(&self, interval: Interval) -> Result<(), StoreError> {
         self.set_line(interval, DISOWNED).await
+    }
+
+    /// Whether a recovery of an interval's log has begun, in any process, and has not ended.
+    pub(crate) fn has_disowned_log(&self, interval: Interval) -> bool {
+        self.entries_needed(interval) == DISOWNED
     }
 
     /// Whether the worker has written to an interval's log, and has neither finished nor disowned it.

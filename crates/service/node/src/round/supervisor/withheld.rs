@@ -6,7 +6,7 @@ use crate::membership::Membership;
 use crate::recovery::anchoring::{self, Lapse};
 use crate::recovery::lives::Clearing;
 use crate::round::RoundHandle;
-use gridsum_aggregator::{Phase, Standing};
+use gridsum_aggregator::{Impasse, Phase, Standing};
 use gridsum_protocol::Interval;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -32,10 +32,14 @@ pub(crate) struct Withheld {
     /// The intervals, published or not, of which the record shows that the data folder has lost the log, or some of it. That
     /// makes the worker one of the `f` faults there, which a machine that was restored or has started late is not.
     pub lost: BTreeSet<Interval>,
+    /// The unpublished intervals for which it has no round, and will open none.
+    pub absent: BTreeSet<Interval>,
     /// Those whose rounds wait for peers to confirm the disk after a boot. After a while they are among the above too.
     pub doubted: Vec<Interval>,
     /// Those in which it has been confirmed, and may only follow its peers. Once overdue they are among the first too.
     pub restrained: Vec<Interval>,
+    /// Why five operators that have booted do not end such a wait. A remedy is named only once the totals are overdue.
+    pub impasses: BTreeMap<Interval, Impasse>,
     /// Those whose rounds are being replayed, or wait for peers to confirm the disk, as after any restart.
     pub recovering: Vec<Interval>,
     /// Those that have opened beyond the horizon, or beyond the limit on rounds.
@@ -49,6 +53,21 @@ pub(crate) struct Withheld {
 impl Withheld {
     /// Why the worker takes no full part in one of these intervals, for its status and its log.
     pub fn reason(&self, interval: Interval, lives: &Clearing, membership: &Membership) -> String {
+        let wait = self.wait(interval, lives, membership);
+        match self.impasses.get(&interval) {
+            None => wait,
+            Some(Impasse::HasForgotten) => format!(
+                "{wait}; a peer has shown it a batch of its own that its disk lacks, so this machine has been restored"
+            ),
+            Some(Impasse::StayedUp(peers)) => format!(
+                "{wait}; if no operator has restored a machine, operators {} can end that by rebooting their nodes' \
+                 machines, and not their anchors",
+                Vec::from_iter(peers.iter().map(|peer| peer.to_string())).join(", ")
+            ),
+        }
+    }
+
+    fn wait(&self, interval: Interval, lives: &Clearing, membership: &Membership) -> String {
         let committee = membership.committee_at(interval);
         let needed = committee.threshold().quorum();
         if let Some(lapse) = self.lapses.get(&interval) {
@@ -89,6 +108,7 @@ impl<E: Runtime> RoundSupervisor<E> {
         let can_rejoin = interval >= services.participation.floor() && !self.is_over(interval, moment);
         if can_rejoin {
             withheld.sitting_out.push(interval);
+            withheld.absent.insert(interval);
         }
     }
 
@@ -116,8 +136,10 @@ impl<E: Runtime> RoundSupervisor<E> {
         withheld.first_without_place = Some(horizon).filter(|it| *it < configuration.horizon());
         withheld.doubted = self.doubted().into_iter().filter(|interval| !is_over(*interval)).collect();
         let has_waited = |interval: &&Interval| {
-            let is_vouched = services.anchor.has_missed_nothing_since(membership.opening(**interval));
-            let wait_ms = DOUBT_MS + if is_vouched { anchoring::STAND_IN_MS } else { 0 };
+            let opening = membership.opening(**interval);
+            let may_end = services.anchor.has_missed_nothing_since(opening)
+                || services.anchor.store_kept_since(opening).is_some();
+            let wait_ms = DOUBT_MS + if may_end { anchoring::STAND_IN_MS } else { 0 };
             self.resumed_ms.is_some_and(|resumed| now.abs_diff(resumed) >= wait_ms)
         };
         withheld.sitting_out.extend(withheld.doubted.iter().filter(has_waited));
@@ -125,6 +147,11 @@ impl<E: Runtime> RoundSupervisor<E> {
             self.restrained(|interval| !is_over(interval) && !withheld.doubted.contains(&interval));
         let is_overdue = |interval: &&Interval| time_of_day >= membership.cutoff(**interval) + RESTRAINT_MS;
         withheld.sitting_out.extend(restrained.iter().filter(is_overdue));
+        let impasse = |(&interval, round): (&Interval, &Arc<RoundHandle>)| {
+            let impasse = round.progress.borrow().as_ref()?.impasse?;
+            (impasse == Impasse::HasForgotten || is_overdue(&&interval)).then_some((interval, impasse))
+        };
+        withheld.impasses = self.rounds.borrow().iter().filter_map(impasse).collect();
         withheld.sitting_out.sort_unstable();
         withheld.sitting_out.dedup();
         withheld.restrained = restrained;

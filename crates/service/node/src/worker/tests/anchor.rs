@@ -71,6 +71,7 @@ fn one_slow_answer_does_not_make_a_round_take_its_anchor_for_a_resumed_one() {
             gate,
             key,
             starts: Arc::default(),
+            store: Arc::default(),
             has_history: false,
         };
         let starts = cell.starts.clone();
@@ -248,7 +249,16 @@ fn a_new_round_says_that_its_anchor_has_lost_data_only_if_it_has() {
             let (worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
             let (services, gate) = (worker.services.clone(), Gate::new(Operator(1), Default::default()));
             let (client, alerting, starts) = (client.clone(), client, Arc::default());
-            let cell = CellWriter { services, client, interval: 2, gate, key, starts, has_history: true };
+            let cell = CellWriter {
+                services,
+                client,
+                interval: 2,
+                gate,
+                key,
+                starts,
+                store: Arc::default(),
+                has_history: true,
+            };
             let _writer = commonware_runtime::Spawner::spawn(context.child("cell"), |context| {
                 cell.run(context, Ground::Disk)
             });
