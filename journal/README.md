@@ -57,6 +57,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 
 - [Tails and whole votes](anchor-tails.md): the least that an anchor must give back to a node that lost its disk.
 - [The anchor](anchor.md): a second machine that may only say no. [Its service](anchor-service.md): cells, their store, and what an answer proves.
+- [Five operators that have booted go on](five-cold-operators.md): totals after a blackout, and the one history that it gives up.
 - [The first anchor](first-anchor.md).
 - [Two anchors](two-anchors.md).
 - [A disk that forgets or fills](forgetful-disks.md): sitting out, failed reads and syncs, and room in a stall.

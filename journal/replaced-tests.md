@@ -897,3 +897,16 @@ An internal review that wrote none of these read each of them.
 `tests/test_polled.py` failed once on 511e925d, at its last step and with every total right: its office had no calendar. The logs were gone, and seven more runs side by side passed.
 Theirs showed that the office starts before the nodes answer, and waits for them. If a calendar is published by then, it takes itself for a restored office and exits, as it should. The test proposed its calendar without waiting for the office.
 An office that we started late beside one of those runs gave the same error, so that is the likely cause, and not a proven one. The test now waits until its office listens, before it fixes its week. No limit, workload, seed or assertion changed.
+
+## With the count of five
+
+No limit, timing, workload or seed changed.
+
+| test | change |
+|---|---|
+| the expected failures of blackout-and-restore, returning-lost-disk-is-silent and clock-breaks-anchor | They pass, with the same plans, and demand just that. |
+| that of simulator-inherits-no-time | It is now a test of the simulator's own, with its seed and two more. |
+| the simulator's judge | A process that inherits a time, and starts during a jump ahead, [is judged by the time from before](bugs/bug-simulator-inherits-no-time.md), as one that runs through it is. |
+| the simulator's anchor | One that is resumed with its memory keeps its run, as a real one does. That is stricter. |
+| every liar | It says that it is cold, which helps a restored node to the count. That is stricter for safety. Tests of liveness have absent operators too. |
+| those in the aggregator's `witnesses.rs` | A node in doubt is cold and may count. That is stricter. |

@@ -10,7 +10,7 @@ This is the state of version 0.3.0, which is not yet released. The target is the
 - **With AVX2 the main job is no faster than at cc2582cd,** and misses [every must](#speed). It takes 12 to 17% more memory. The cause is not known.
 - **Full cells still lose up to 3% of an interval,** where the must is 0.5%. [No fix is left](bugs/bug-full-cell-loses-to-bunching.md) within wire format 4.
 - **After an outage, older readings' receipts come up to 15 minutes late,** where 60 s are promised. [The single sender brought that](bugs/bug-old-receipts-wait-for-quiet-time.md).
-- **One liar can hold an interval up after a blackout** of all nodes and anchors, [until a person steps in](bugs/bug-forgetful-anchor-waits.md).
+- **One liar can hold an interval up after power cuts** at up to four sites, or [an uneven return](bugs/bug-uneven-return-waits.md), [until a person steps in](bugs/bug-forgetful-anchor-waits.md).
 - **The last check lost 252 unsaved readings** that had reached only one far operator, [on busy cores](the-last-check-of-the-bad-day.md#what-broke). That and [a meter that misses a handover](bugs/bug-last-meter-misses-handover.md) were found too late for a fix to be tried.
 - **Rust and Python have grown by 8.8%,** and may grow by 5. [A search](trimming-the-code.md) found little that could go. The manual is at its cap.
 - **Speed work landed out of turn.** ce99c714, c7d6a0b5, cbba6fd1 and 21a85f2c came while the full network and the full cell still had fixes to try. Those have been tried since.

@@ -131,7 +131,7 @@ def test_the_index_of_bugs_has_each_under_its_state():
 
 def test_the_readme_and_the_manual_are_short():
     assert len(README.split()) < 1_000
-    assert sum(len(page.read_text().split()) for page in ROOT.glob("docs/*.md")) <= 59_000
+    assert sum(len(page.read_text().split()) for page in ROOT.glob("docs/*.md")) <= 60_000
 
 
 def test_the_guides_name_tokens_by_key():

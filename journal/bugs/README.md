@@ -76,17 +76,15 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Open
 
-- [blackout-and-restore](bug-blackout-and-restore.md): a power cut beside a restored machine waits for a person.
-- [clock-breaks-anchor](bug-clock-breaks-anchor.md): a clock that is wrong for seconds ends an anchor's word.
 - [forgetful-anchor-waits](bug-forgetful-anchor-waits.md): a node waits if its anchor has restarted too.
 - [fork-blocks-recovery](bug-fork-blocks-recovery.md): a liar's fork can keep a node with a lost disk from recovering.
-- [returning-lost-disk-is-silent](bug-returning-lost-disk-is-silent.md): a node that returns without its data does not answer rebooted peers.
-- [simulator-inherits-no-time](bug-simulator-inherits-no-time.md): seeds fail if simulated processes restart during a jump of the clocks.
+- [uneven-return-waits](bug-uneven-return-waits.md): sites that come back on both sides of an opening wait.
 
 ### Limits
 
 - [boots-follow-jump](bug-boots-follow-jump.md): four machines that boot during a jump of the clocks drop readings.
 - [restored-before-shelved](bug-restored-before-shelved.md): an anchor gives back only what is on its shelf.
+- [restored-site-passes-for-blackout](bug-restored-site-passes-for-blackout.md): a restored site, two liars and two more boots pass for a blackout.
 
 ### Fixed
 
@@ -98,8 +96,11 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [backup-keeps-rot](bug-backup-keeps-rot.md): a backup took damaged keys, and said to destroy the sound ones.
 - [backup-sealed-to-former-key](bug-backup-sealed-to-former-key.md): after a failed change of key, a backup was sealed to the former one.
 - [blackout-and-lost-disk](bug-blackout-and-lost-disk.md): a power cut that cost one disk stopped all totals.
+- [blackout-and-restore](bug-blackout-and-restore.md): a power cut beside a restored machine waits for a person.
+- [blackout-beside-liar](bug-blackout-beside-liar.md): after a blackout, one faulty operator left an interval without totals.
 - [blank-spare](bug-blank-spare.md): a spare with no record passes for a first start.
 - [booted-together](bug-booted-together.md): a restored machine relies on others that have booted too.
+- [clock-breaks-anchor](bug-clock-breaks-anchor.md): a clock that is wrong for seconds ends an anchor's word.
 - [copy-without-notes](bug-copy-without-notes.md): a record's copy vouched for notes of votes that were gone.
 - [crash-loses-late-date](bug-crash-loses-late-date.md): a crash at the end of a stall lost an interval's date.
 - [day-long-jump-before-first-interval](bug-day-long-jump-before-first-interval.md): a jump of over 12 hours into the first interval is followed.
@@ -149,11 +150,13 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [restart-drops-doubtful-reports](bug-restart-drops-doubtful-reports.md): a restart in a stall lost the reports of meters whose enrolment the node had missed.
 - [restart-forgets-lost-peers](bug-restart-forgets-lost-peers.md): a restart after a blackout that cost two disks stops totals.
 - [restart-in-jump-counts-as-boot](bug-restart-in-jump-counts-as-boot.md): a restart during a jump of the clocks counted as a boot.
+- [restart-in-recovery](bug-restart-in-recovery.md): a restart ended the recovery of a lost log.
 - [restarts-confirm-jump](bug-restarts-confirm-jump.md): nodes that restart during a jump of all clocks make the others follow it.
 - [restored-signers-forget-totals](bug-restored-signers-forget-totals.md): totals that only liars and restored machines held are served by nobody.
 - [restored-together](bug-restored-together.md): two restored machines vouch for each other.
 - [restores-lose-evidence](bug-restores-lose-evidence.md): evidence is gone once each operator has lost its disk.
 - [resumed-anchor-vouches](bug-resumed-anchor-vouches.md): an anchor that had gone back could still vouch.
+- [returning-lost-disk-is-silent](bug-returning-lost-disk-is-silent.md): a node that returns without its data does not answer rebooted peers.
 - [roster-never-repaired](bug-roster-never-repaired.md): damage to the public roster stayed.
 - [rot-is-not-repaired](bug-rot-is-not-repaired.md): one flipped bit in the first roster took a node out until a person acted.
 - [rot-never-repaired](bug-rot-never-repaired.md): damage in the public folder stayed.
@@ -164,6 +167,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [second-anchor-gives-two-totals](bug-second-anchor-gives-two-totals.md): an earlier anchor vouched for a node whose spare had served with another.
 - [second-reboot-stalls](bug-second-reboot-stalls.md): a second reboot stalled an interval, though the anchor had stayed up.
 - [secrets-outlast-restore](bug-secrets-outlast-restore.md): secrets that a restore had moved aside outlasted every rotation.
+- [simulator-inherits-no-time](bug-simulator-inherits-no-time.md): seeds fail if simulated processes restart during a jump of the clocks.
 - [slow-answer-voids-voucher](bug-slow-answer-voids-voucher.md): one slow answer from an anchor stops totals after a reboot.
 - [slow-start](bug-slow-start.md): a start waits for the whole filesystem.
 - [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
