@@ -3,6 +3,7 @@
 import csv
 import re
 import subprocess
+from contextlib import nullcontext
 
 import pytest
 from gridsum import Areas
@@ -59,6 +60,7 @@ def test_a_name_follows_no_transformer_to_another_feeder(tmp_path, capfd):
 def test_a_name_goes_to_no_namesake_in_another_substation(tmp_path):
     plan(tmp_path, ["T1,F1,Quay"] * 70 + ["T2,F1,Quay"] * 70, "--first")
     assert replan(tmp_path, ["T1,F1,Mill"] * 70 + ["T2,F1,Quay"] * 70) == {"T1": "Mill: F1", "T2": "F1"}
+    (tmp_path / "plan/areas.csv").unlink()
     plan(tmp_path, ["T1,F1,Quay"] * 70, "--first")
     assert replan(tmp_path, ["T1,F1,Mill"] * 70) == {"T1": "Mill: F1"}
 
@@ -90,7 +92,47 @@ def test_a_section_is_switched_and_back_with_no_move_and_earlier_rows_stay(tmp_p
     added = [(row["district"], row["feeder"], row["from"]) for row in last[1][3:]]
     assert (last[0], last[1][:3], added) == (roster, first, [("T2 +1", "F2", there), ("T2 +1", "F1", back)])
     assert "warning" not in capfd.readouterr().err
-    assert run("F2,Mill", later, f"--from={there}") == [[], []] and back in capfd.readouterr().err
+    assert run("F2,Mill", later, f"--from={there}") == last
+    assert run("F2,Mill", later, f"--from={back}") == [[], []] and "line 6" in capfd.readouterr().err
+
+
+def test_a_plan_keeps_the_rows_remarks_and_regions_that_a_person_added(tmp_path, capfd):
+    plan(tmp_path, rows := ["T1,F1,Quay"] * 70 + ["T2,F2,Quay"] * 70 + ["T3,F3,Hill"] * 70, "--first")
+    switch, file = "2099-01-01T00:00:00Z", tmp_path / "plan/areas.csv"
+    own = [
+        "district,feeder,substation,region,from,Remark",
+        *["T1,F1,Quay,Coast,,old", "T2,F2,Quay,Coast,,", "T3,F3,Hill,Inland,,"],
+        *[f"T2,F3,Hill,Inland,{switch},works", f"T1,F1,Hill,Inland,{switch},the whole feeder"],
+    ]
+    file.write_text("\n".join(own))
+    plan(tmp_path, rows + ["T4,F1,Quay"] * 70, "--roster=plan/districts.csv", "--from=2030-01-01T00:00Z")
+    added = ["T4,F1,Quay,Coast,2030-01-01T00:00:00Z,", f"T4,F1,Hill,Inland,{switch},"]
+    assert file.read_text().splitlines() == own + added
+    assert "2 later row(s)" in capfd.readouterr().out
+
+    assert plan(tmp_path, rows, "--first") == [[], []] and "dated rows" in capfd.readouterr().err
+    assert file.read_text().splitlines() == own + added
+
+
+@pytest.mark.parametrize(
+    ("heading", "cell", "is_taken"),
+    [
+        ("to", "2027-03-15T10:00Z", False),
+        ("validFrom", "2027-03-15", False),
+        ("Gültig bis", "15.3.2027 10:00", False),
+        ("End date", "46461", False),
+        ("to", "", True),
+        ("Note: surveyed", "2027-03-15", True),
+        ("why", "2027-03-15: a new cable", True),
+        ("RTU", "10.1.2.3", True),
+    ],
+)
+def test_a_time_in_a_column_that_is_not_read_is_refused(tmp_path, capfd, heading, cell, is_taken):
+    (file := tmp_path / "areas.csv").write_text(f"district,substation,{heading}\nT1,Quay,\nT2,Hill,{cell}\n")
+    subprocess.run([GRIDSUM, "totals", "--areas", file], check=False)
+    assert (f'line 3: column "{heading}" has a time' not in capfd.readouterr().err) == is_taken
+    with nullcontext() if is_taken else pytest.raises(ValueError, match=f"line 3: column '{heading}' has a time"):
+        Areas(file)
 
 
 def test_districts_that_were_drawn_across_a_switch_are_cut_only_when_asked(tmp_path, capfd):

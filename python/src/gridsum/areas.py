@@ -2,6 +2,7 @@
 
 import csv
 import io
+import logging
 import re
 from collections import defaultdict
 from collections.abc import Iterator
@@ -14,6 +15,7 @@ from zoneinfo import ZoneInfo
 
 import pandas as pd
 
+from . import clock
 from .committee import Schedule
 from .errors import UnknownDistrict
 from .periods import Per, add_up, to_ms
@@ -27,6 +29,14 @@ _NO_VALUES = frozenset(
     ["null", "(null)", "<null>", "[null]", "\\n", "na", "<na>", "n/a", "n.a.", "#n/a", "#nv", "nan"]
     + ["none", "nil", "undefined", "-", "--", "?", "#null!", "#ref!", "#value!", "#name?", "#div/0!", "#num!"]
 )
+# A time in a column that is not read may say when a row begins or ends. The programs have the same rule.
+_TIME_WORDS = frozenset(["from", "to", "until", "till", "since", "start", "begin", "end", "date", "time", "valid"])
+_REMARKS = ("note", "remark", "comment")
+_DATE = re.compile(r"(\d{4}[-./]\d\d?[-./]\d\d?|\d\d?[-./]\d\d?[-./]\d{4})(\Z|[T ]\d)", re.ASCII)
+# A file that has changed more lately may be half written, and yet look sound.
+_SETTLING_MS = 1000
+
+log = logging.getLogger("gridsum")
 
 _Area = tuple[str, str]
 """A level and a name."""
@@ -132,11 +142,30 @@ class Areas:
         )
 
 
+class WatchedAreas:
+    """A file of areas for a reader that goes on, while people switch districts in it."""
+
+    def __init__(self, file: str | PathLike[str]) -> None:
+        self._file = Path(file).absolute()
+        self._bytes = self._file.read_bytes()
+        self._areas = Areas(file)
+
+    def current(self) -> Areas:
+        """Looks at the file first. While that has a fault, the last sound areas hold."""
+        try:
+            found = self._file.read_bytes()
+            if found != self._bytes and abs(self._file.stat().st_mtime * 1000 - clock.now_ms()) >= _SETTLING_MS:
+                self._areas, self._bytes = Areas(self._file), found
+        except (OSError, ValueError) as error:
+            log.warning("the last version of the areas holds: %s", error)
+        return self._areas
+
+
 def _read(text: str) -> list[_Row]:
     """The rows, by time."""
     rows = _rows(text)
-    _, header = next(rows, (1, []))
-    header = [re.sub(r"[\W_]", "", cell).lower() for cell in header]
+    _, headings = next(rows, (1, []))
+    header = [re.sub(r"[\W_]", "", cell).lower() for cell in headings]
     levels = [level for level in _LEVELS if level in header]
     if not levels or any(header.count(name) != 1 for name in ("district", *levels)) or header.count("from") > 1:
         raise ValueError("the first row must name `district`, and any of feeder, substation, area and region, once")
@@ -146,6 +175,12 @@ def _read(text: str) -> list[_Row]:
     for line, row in rows:
         if len(row) < width or any(row[width:]):
             raise ValueError(f"line {line}: the row has {len(row)} values, and the header {width}")
+        for name, heading, cell in zip(header, headings, row, strict=False):
+            if name not in ("district", "from", *levels) and _is_time(heading, cell):
+                raise ValueError(
+                    f"line {line}: column {heading!r} has a time, which is not read. A row holds from its `from` until"
+                    " its district's next row. If it is only a remark, begin its heading with `note`"
+                )
         cells = dict(zip(header, row, strict=False))
         try:
             from_ms = to_ms(cells["from"], None) if cells.get("from") else _ALWAYS
@@ -168,6 +203,12 @@ def _read(text: str) -> list[_Row]:
     if not any(row.areas for row in placed.values()):
         raise ValueError("it names no district")
     return sorted(placed.values())
+
+
+def _is_time(heading: str, cell: str) -> bool:
+    if not re.search("[0-9]", cell) or heading.lower().startswith(_REMARKS):
+        return False
+    return bool(_DATE.match(cell) or _TIME_WORDS.intersection(re.split(r"[\W_]", heading.lower())))
 
 
 def _check(rows: list[_Row]) -> None:

@@ -5,7 +5,7 @@ use crate::{Level, Tree};
 use anyhow::ensure;
 use gridsum_protocol::period::Moment;
 use gridsum_sheet::{Row, Sheet, SheetError, composed};
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
 use std::collections::HashSet;
 use std::fs::File;
@@ -17,6 +17,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 pub struct Areas {
     /// By time, and then in the file's order.
     rows: Arc<[Placing]>,
+    /// The headings of the columns that are not read.
+    pub(crate) others: Arc<[String]>,
     /// The tree that was last asked for, and how many of the rows make it.
     last: Arc<Mutex<(usize, Arc<Tree>)>>,
 }
@@ -30,7 +32,17 @@ pub struct Placing {
     /// The largest first. With none, the district leaves the tree.
     pub(crate) areas: Vec<(Level, String)>,
     #[serde(skip)]
-    line: u64,
+    pub(crate) line: u64,
+    /// Its cells in the columns that are not read.
+    #[serde(skip)]
+    pub(crate) others: Vec<String>,
+}
+
+impl Placing {
+    /// Its area at a level, or nothing.
+    pub(crate) fn name(&self, level: Level) -> &str {
+        self.areas.iter().find(|it| it.0 == level).map_or("", |it| &it.1)
+    }
 }
 
 impl Areas {
@@ -53,9 +65,19 @@ impl Areas {
             header.error("name a column `feeder`, `substation`, `area` or `region`")
         );
 
+        let read = Vec::from_iter(columns.iter().map(|it| it.1).chain(from).chain([district]));
+        let others = |row: &Row| {
+            (0..header.width()).filter(|at| !read.contains(at)).map(|at| row.cells[at].into()).collect()
+        };
+
         let (mut rows, mut seen, mut spellings) = (Vec::new(), HashSet::new(), Spellings::default());
         for row in sheet {
             let row = row?.under(&header)?;
+            row.refuse_unread_time(
+                &header,
+                &read,
+                "A row holds from its `from` until its district's next row",
+            )?;
             let (district, from) = (composed(&row.cells[district]).into_owned(), time_in(&row, from)?);
             ensure!(
                 seen.insert((district.clone(), from)),
@@ -71,12 +93,12 @@ impl Areas {
                 !district.is_empty() && (from.is_some() || !areas.is_empty()),
                 row.error("give a district and an area")
             );
-            rows.push(Placing { district, from, areas, line: row.line });
+            rows.push(Placing { district, from, areas, line: row.line, others: others(&row) });
         }
         ensure!(rows.iter().any(|row| !row.areas.is_empty()), "it names no district");
         rows.sort_by_key(|row| row.from);
         let last = (rows.len(), Arc::new(grow(&rows)?));
-        Ok(Self { rows: rows.into(), last: Arc::new(Mutex::new(last)) })
+        Ok(Self { rows: rows.into(), others: Vec::into(others(&header)), last: Arc::new(Mutex::new(last)) })
     }
 
     /// The tree at a moment. It keeps each area that there has been, so that none loses its topic or its point.
@@ -108,9 +130,22 @@ impl Areas {
         &self.rows
     }
 
-    /// What is left without the rows from this moment on.
-    pub(crate) fn before(&self, moment: Timestamp) -> &[Placing] {
-        &self.rows[..self.rows.partition_point(|row| row.from < Some(moment))]
+    /// The rows that have begun at a moment, and the later ones.
+    pub fn split_at(&self, moment: Timestamp) -> (&[Placing], &[Placing]) {
+        self.rows.split_at(self.begun(moment))
+    }
+
+    /// The first moment from this one on, in whole seconds, at which no row begins.
+    pub fn first_free(&self, moment: Timestamp) -> Timestamp {
+        let step = |free, row: &Placing| {
+            if row.from == Some(free) { free + SignedDuration::from_secs(1) } else { free }
+        };
+        self.rows.iter().fold(moment, step)
+    }
+
+    /// Whether any row has a `from`.
+    pub fn is_dated(&self) -> bool {
+        self.rows.last().is_some_and(|row| row.from.is_some())
     }
 }
 
@@ -126,7 +161,7 @@ fn time_in(row: &Row, column: Option<usize>) -> Result<Option<Timestamp>, SheetE
 }
 
 /// Rows of one moment act together, since a feeder changes substation only with all its districts.
-pub(crate) fn grow(rows: &[Placing]) -> Result<Tree, SheetError> {
+fn grow(rows: &[Placing]) -> Result<Tree, SheetError> {
     let mut tree = Growing::default();
     for step in rows.chunk_by(|one, other| one.from == other.from) {
         step.iter().for_each(|row| tree.remove(&row.district));

@@ -8,8 +8,10 @@ mod file;
 mod fill;
 mod sum;
 mod tree;
+mod watched;
 
 pub use file::{Areas, Placing};
 pub use fill::Filler;
 pub use sum::Sum;
 pub use tree::{Area, Level, Tree};
+pub use watched::Watched;

@@ -81,7 +81,8 @@ fn plan_of(csv: &str, earlier: Option<&Written>, may_move: bool) -> anyhow::Resu
     earlier.map(|earlier| network.read_roster(&earlier.roster[..], drop)).transpose()?;
     let plan = Plan::new(&network, Sizes { meters_min: 50, missing_percent: 20 }, may_move)?;
     let (mut roster, mut tree) = (Vec::new(), Vec::new());
-    plan.write_roster(&mut roster).and(plan.write_tree(&mut tree))?;
+    plan.write_roster(&mut roster)?;
+    plan.write_tree(&mut tree)?;
     let rows = Sheet::new(&roster[..])?.skip(1).map(|row| row.unwrap().cells);
     let districts = rows.map(|cells| (cells[0].parse().unwrap(), cells[1].into())).collect();
     Ok(Written { roster, districts, tree, report: plan.report() })

@@ -9,6 +9,7 @@ mod row;
 mod status;
 #[cfg(test)]
 mod tests;
+mod times;
 mod writer;
 
 pub use number::DecimalMarks;

@@ -3,7 +3,7 @@
 use crate::Snapshot;
 use crate::past::Past;
 use futures::StreamExt;
-use gridsum_areas::Areas;
+use gridsum_areas::{Areas, Watched};
 use gridsum_client::now_ms;
 use gridsum_client::reader::{Industry, NoTotals, Reader, Which};
 use gridsum_protocol::row::utc;
@@ -15,13 +15,11 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 use tokio::sync::watch;
 
 /// The past is asked for so many intervals at once, which hides the round trips.
 const IN_FLIGHT: usize = 4;
-/// A file that has changed more lately may be half written, and yet look sound.
-const SETTLING_MS: u128 = 1000;
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// What a feed is to give beside the exact sums and their estimates.
@@ -36,8 +34,7 @@ pub struct Options {
 }
 
 pub(crate) struct Context {
-    /// The file, and the last sound areas that it had.
-    areas: Mutex<Option<AreasFile>>,
+    areas: Mutex<Option<Watched>>,
     /// While that file has a fault, a switch that it holds is not followed, and the feed would not start again.
     pub areas_faulty: AtomicBool,
     mixed: watch::Sender<Option<Mixed>>,
@@ -49,12 +46,6 @@ pub(crate) struct Context {
     /// Changes when figures can be made that could not before.
     pub learned: watch::Sender<()>,
     pub homes_only: bool,
-}
-
-struct AreasFile {
-    path: PathBuf,
-    bytes: Result<Vec<u8>, String>,
-    areas: Areas,
 }
 
 /// The districts that have had an industrial meter, as read after an interval was published.
@@ -72,13 +63,13 @@ impl Mixed {
 
 impl Context {
     pub fn new(options: Options, interval_ms: u64) -> anyhow::Result<Self> {
-        let read = |path: PathBuf| {
-            let bytes = std::fs::read(&path)?;
-            anyhow::Ok(AreasFile { path, areas: Areas::read(&bytes[..])?, bytes: Ok(bytes) })
-        };
         Ok(Self {
             areas: Mutex::new(
-                options.areas.map(read).transpose().map_err(|it| it.context("cannot use --areas"))?,
+                options
+                    .areas
+                    .map(Watched::open)
+                    .transpose()
+                    .map_err(|it| it.context("cannot use --areas"))?,
             ),
             areas_faulty: AtomicBool::new(false),
             mixed: watch::Sender::new(None),
@@ -93,24 +84,14 @@ impl Context {
     /// Looks at the file first. While that has a fault, the last sound areas hold.
     pub fn areas(&self) -> Areas {
         let Some(file) = &mut *self.areas.lock() else { return Areas::default() };
-        let bytes = std::fs::read(&file.path).map_err(|error| error.to_string());
-        let changed = || std::fs::metadata(&file.path).ok()?.modified().ok()?.duration_since(UNIX_EPOCH).ok();
-        if bytes != file.bytes
-            && changed().is_none_or(|it| it.as_millis().abs_diff(now_ms().into()) >= SETTLING_MS)
-        {
-            let read =
-                bytes.clone().and_then(|it| Areas::read(&it[..]).map_err(|error| format!("{error:#}")));
+        if let Some(read) = file.refresh(now_ms()) {
             self.areas_faulty.store(read.is_err(), Relaxed);
             match read {
-                Ok(areas) => {
-                    tracing::info!("--areas has changed, and is read again");
-                    file.areas = areas;
-                }
+                Ok(()) => tracing::info!("--areas has changed, and is read again"),
                 Err(error) => tracing::error!("--areas has a fault, so its last version holds: {error}"),
             }
-            file.bytes = bytes;
         }
-        file.areas.clone()
+        file.areas().clone()
     }
 
     /// Waits so long for a roster that is new, and then does without margins.

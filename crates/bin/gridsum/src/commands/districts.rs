@@ -63,17 +63,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let sizes = Sizes { meters_min: args.meters_min, missing_percent: args.missing_percent };
     let mut plan = Plan::new(&network, sizes, args.allow_moves)?;
-    let (earlier, from) = (
-        last_areas(&args)?.filter(|it| plan.follows(it)),
-        args.from.unwrap_or(utc(gridsum_client::now_ms() / 1000 * 1000)),
-    );
+    let earlier = last_areas(&args)?.filter(|it| plan.follows(it));
+    let now = utc(gridsum_client::now_ms() / 1000 * 1000);
+    let from = args.from.unwrap_or_else(|| earlier.as_ref().map_or(now, |areas| areas.first_free(now)));
     anyhow::ensure!(
         earlier.is_some() || args.from.is_none(),
         "--from needs the last areas.csv; put it in --out"
     );
-    let is_dated = earlier.is_some();
-    if let Some(areas) = earlier {
-        plan = plan.after(areas, from)?;
+    let later = earlier.as_ref().map(|areas| areas.split_at(from).1.len());
+    match earlier {
+        Some(areas) => plan = plan.after(areas, from),
+        None => refuse_to_replace_history(&args.out.join("areas.csv"))?,
     }
     let rows = write(&plan, &args.out).with_context(|| format!("cannot write to {}", args.out.display()))?;
     let report = plan.report();
@@ -81,10 +81,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         anstream::println!("{}", serde_json::to_string(&report)?);
     } else {
         tell(&report, &args.out);
-        if is_dated && rows > 0 {
+        if later.is_some() && rows > 0 {
             anstream::println!(
                 "{rows} districts have other areas from {from} on. Earlier intervals keep theirs."
             );
+        }
+        if let Some(later @ 1..) = later {
+            anstream::println!("{later} later row(s) of areas.csv stay, and take over at their times.");
         }
     }
     warn(&report);
@@ -102,6 +105,17 @@ fn last_areas(args: &Args) -> anyhow::Result<Option<Areas>> {
     let Some(roster) = &args.start.roster else { return Ok(None) };
     let places = [args.out.join("areas.csv"), roster.with_file_name("areas.csv")];
     places.iter().find(|it| it.exists()).map(|path| read(path, |file, _| Areas::read(file))).transpose()
+}
+
+/// A first plan may be drawn again and again, but switches are in no export.
+fn refuse_to_replace_history(path: &Path) -> anyhow::Result<()> {
+    let is_dated = File::open(path).is_ok_and(|file| Areas::read(file).is_ok_and(|it| it.is_dated()));
+    anyhow::ensure!(
+        !is_dated,
+        "{} has dated rows, which a fresh plan would lose; give its districts' --roster, or another --out",
+        path.display()
+    );
+    Ok(())
 }
 
 fn read<T>(path: &Path, parse: impl FnOnce(File, &dyn Fn(usize)) -> anyhow::Result<T>) -> anyhow::Result<T> {

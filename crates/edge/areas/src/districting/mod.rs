@@ -12,12 +12,12 @@ mod names;
 mod network;
 mod placing;
 mod report;
+mod rows;
 
 pub use network::Network;
 pub use report::Report;
 
-use crate::file::grow;
-use crate::{Areas, Level, Tree};
+use crate::{Areas, Tree};
 use anyhow::ensure;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::DISTRICTS_MAX;
@@ -25,8 +25,8 @@ use jiff::Timestamp;
 use network::Branch;
 use placing::{Joining, Places};
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::io::{Seek, Write};
+use std::sync::Arc;
 
 /// How large a district must be.
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +60,7 @@ pub struct Plan<'a> {
     places: Places,
     /// An earlier plan's areas, and when this one takes over.
     earlier: Option<(Areas, Timestamp)>,
-    last_tree: Tree,
+    last_tree: Arc<Tree>,
 }
 
 impl<'a> Plan<'a> {
@@ -76,7 +76,7 @@ impl<'a> Plan<'a> {
             count <= DISTRICTS_MAX,
             "that makes {count} districts, and a roster holds {DISTRICTS_MAX}; give feeders in the column `transformer`"
         );
-        Ok(Self { network, sizes, names, district_of, places, earlier: None, last_tree: Tree::default() })
+        Ok(Self { network, sizes, names, district_of, places, earlier: None, last_tree: Arc::default() })
     }
 
     /// Whether these areas can be an earlier plan's: they name one of the roster's districts.
@@ -86,12 +86,9 @@ impl<'a> Plan<'a> {
     }
 
     /// Makes it hold from a moment on, and an earlier plan's areas until then. Feeders keep the names that they have
-    /// there, since points, topics and series go by those. Rows of that very moment are replaced.
-    pub fn after(self, areas: Areas, from: Timestamp) -> anyhow::Result<Self> {
-        if let Some(last) = areas.rows().last().and_then(|row| row.from).filter(|&last| last > from) {
-            anyhow::bail!("the last areas.csv has a change at {last}; give --from that time or a later one");
-        }
-        Ok(Self { last_tree: grow(areas.before(from))?, earlier: Some((areas, from)), ..self })
+    /// there, since points, topics and series go by those.
+    pub fn after(self, areas: Areas, from: Timestamp) -> Self {
+        Self { last_tree: areas.at(from), earlier: Some((areas, from)), ..self }
     }
 
     /// Writes each meter with its district, and with its class and keys if the export has those.
@@ -111,37 +108,6 @@ impl<'a> Plan<'a> {
             csv.write_record(cells.iter().skip(1))?;
         }
         Ok(csv.flush()?)
-    }
-
-    /// Writes the file that [`Areas`] reads: the earlier rows, and then one for each district that differs from them.
-    /// Returns how many those are.
-    pub fn write_tree(&self, out: impl Write) -> csv::Result<usize> {
-        let (mut csv, paths) = (gridsum_sheet::writer(out, false), names::paths(self));
-        let earlier = self.earlier.as_ref().map_or(&[][..], |(areas, from)| areas.before(*from));
-        // Only a person adds this level, and substations keep it.
-        let has_area = earlier.iter().flat_map(|row| &row.areas).any(|(level, _)| *level == Level::Area);
-        let levels =
-            &[Level::Feeder, Level::Substation, Level::Region, Level::Area][..3 + usize::from(has_area)];
-        csv.write_record(["district"].into_iter().chain(levels.iter().map(|it| it.name())).chain(["from"]))?;
-        let (mut last, mut area_of) = (BTreeMap::new(), BTreeMap::new());
-        for row in earlier {
-            let name = |level| row.areas.iter().find(|it| it.0 == level).map_or("", |it| it.1.as_str());
-            let cells = Vec::from_iter(levels.iter().copied().map(name));
-            csv.serialize((&row.district, &cells, row.from))?;
-            area_of.insert(name(Level::Substation), name(Level::Area));
-            last.insert(row.district.as_str().into(), cells);
-        }
-        let mut next = BTreeMap::from_iter(last.keys().cloned().map(|name| (name, vec![""; levels.len()])));
-        for (&at, district) in &self.places.districts {
-            let [feeder, substation, region] = paths[district.feeder].each_ref().map(String::as_str);
-            let cells = [feeder, substation, region, area_of.get(substation).copied().unwrap_or_default()];
-            next.insert(gridsum_sheet::composed(&self.names[at]), cells[..levels.len()].into());
-        }
-        next.retain(|name, cells| last.get(name) != Some(cells));
-        for (name, cells) in &next {
-            csv.serialize((name, cells, self.earlier.as_ref().map(|(_, from)| from)))?;
-        }
-        Ok(csv.flush().map(|()| next.len())?)
     }
 
     /// Writes which transformers each district has, with their meters.

@@ -7,6 +7,7 @@ use gridsum_protocol::Interval;
 use gridsum_protocol::totals::Publication;
 use std::collections::VecDeque;
 use std::time::Duration;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// An interval that is long past is not called overdue until there has been time to fetch it.
@@ -21,6 +22,8 @@ const RETRY_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Owed {
     wanted: Interval,
     passed_over: VecDeque<Interval>,
+    /// A fetch of the first of those. It goes on while new ones are printed, since it may take long.
+    attempt: Option<JoinHandle<Result<Publication, NoTotals>>>,
     ready: VecDeque<Publication>,
 }
 
@@ -55,11 +58,17 @@ impl Owed {
     async fn retry(&mut self, args: &Args, reader: &Reader) {
         let deadline = Instant::now() + RETRY_PATIENCE;
         for _ in (0..self.passed_over.len()).take_while(|_| Instant::now() < deadline) {
-            let Some(interval) = self.passed_over.pop_front() else { return };
-            let fetch = excerpts::one(reader, &args.district, Which::Interval(interval), Duration::ZERO);
-            match timeout_at(deadline, fetch).await {
+            let attempt = self.attempt.get_or_insert_with(|| {
+                let (reader, names, which) =
+                    (reader.clone(), args.district.clone(), Which::Interval(self.passed_over[0]));
+                tokio::spawn(async move { excerpts::one(&reader, &names, which, Duration::ZERO).await })
+            });
+            let Ok(outcome) = timeout_at(deadline, attempt).await else { return };
+            self.attempt = None;
+            let interval = self.passed_over.pop_front();
+            match outcome {
                 Ok(Ok(publication)) => self.ready.push_back(publication),
-                _ => self.passed_over.push_back(interval),
+                _ => self.passed_over.extend(interval),
             }
         }
     }
