@@ -127,6 +127,24 @@ def test_a_hosted_page_shows_each_interval_with_the_areas_that_it_had(page, past
         expect(page.locator(".area data")).to_have_attribute("value", str(wh))
 
 
+def test_an_open_page_follows_its_hosts_areas_and_says_when_it_cannot(page, past, tmp_path):
+    def write(regions):
+        rows = "".join(f"District 00{number},{region}\n" for number, region in enumerate(regions, 1))
+        (file := tmp_path / "areas.csv").write_text(f"district,region\n{rows}")
+        subprocess.run([GRIDSUM, "page", "--committee", past.file, "--areas", file, "--out", tmp_path], check=True)
+
+    totals = {name[-1]: it["outcome"]["wh"] for name, it in statements(past, 7).items() if name}
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as host:
+        threading.Thread(target=host.serve_forever, daemon=True).start()
+        write("NNSS")
+        page.goto(f"http://127.0.0.1:{host.server_port}/#interval=7&area=region S")
+        expect(page.locator(".area data")).to_have_attribute("value", str(totals["3"] + totals["4"]))
+        write("NNNS")
+        expect(page.locator(".area data")).to_have_attribute("value", str(totals["4"]))
+        host.shutdown()
+    expect(page.get_by_role("alert").filter(has_text="The areas may be out of date")).to_be_visible()
+
+
 def test_one_of_34000_districts_is_found_and_only_a_few_are_drawn(page, tmp_path):
     with run_past(tmp_path, "--districts=34000", "--days=1") as (streets, _):
         # Making up a history of so many takes minutes.

@@ -6,6 +6,7 @@ import re
 import shutil
 import sqlite3
 import subprocess
+import time
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from datetime import datetime
@@ -338,6 +339,28 @@ def test_one_slow_answer_does_not_lengthen_the_pause_after_it(page, week):
     expect(page.locator(".whole")).to_have_count(2)
     with page.expect_request(f"**/{OVERVIEW}"):
         page.clock.run_for(3100)
+
+
+def test_requests_that_were_given_up_do_not_lengthen_the_pause_after_an_answer(page, week):
+    page.clock.install()
+    page.goto(week.url)
+    expect(page.locator(".whole")).to_have_count(2)
+    held, stale = [], page.get_by_role("alert").filter(has_text="may be out of date")
+    page.route(f"**/{OVERVIEW}", lambda route: held.append(route))
+    for count in (1, 2, 3):
+        while len(held) < count:
+            page.wait_for_timeout(100)
+        page.clock.fast_forward(25_000)
+        if count < 3:
+            held[-1].abort("timedout")
+            expect(stale).to_be_visible()
+    held[-1].continue_()
+    expect(stale).to_have_count(0)
+    page.clock.pause_at(page.evaluate("Date.now() / 1000 + 20"))
+    deadline = time.monotonic() + 30
+    while len(held) < 4:
+        assert time.monotonic() < deadline
+        page.wait_for_timeout(100)
 
 
 @pytest.mark.parametrize("width", [320, 1440])

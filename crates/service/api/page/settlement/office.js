@@ -49,14 +49,16 @@ async function ask(path, body, patienceMs) {
 export function useAnswer(path) {
   const [answer, setAnswer] = useState({});
   useEffect(() => {
-    let [timer, isWanted, tookMs] = [null, true, Array(TIMED_ANSWERS).fill(0)];
+    let [timer, isWanted, waitedMs, tookMs] = [null, true, 0, Array(TIMED_ANSWERS).fill(0)];
     const refresh = async () => {
       const began = performance.now();
-      const news = await ask(path, "json", scaled(PATIENCE_MS, tookMs.at(-1))).then((value) => ({ value, cameMs: Date.now() }), (error) => ({ error }));
+      const news = await ask(path, "json", scaled(PATIENCE_MS, waitedMs)).then((value) => ({ value, cameMs: Date.now() }), (error) => ({ error }));
       if (!isWanted) return;
       setAnswer((old) => ({ path, value: old.path === path && !news.error?.status ? old.value : undefined, cameMs: old.cameMs, ...news }));
-      tookMs = [...tookMs.slice(1), performance.now() - began];
-      timer = setTimeout(refresh, news.error && !news.error.status ? REFRESH_MS.min : scaled(REFRESH_MS, Math.min(...tookMs)));
+      waitedMs = performance.now() - began;
+      // Silence says nothing of what an answer costs.
+      tookMs = [...tookMs.slice(1), news.error && !news.error.status ? 0 : waitedMs];
+      timer = setTimeout(refresh, scaled(REFRESH_MS, Math.min(...tookMs)));
     };
     if (path !== null) refresh();
     return () => {

@@ -4,12 +4,13 @@ import { html, render } from "../vendor/preact.js";
 import { Demo } from "./data/demo.js";
 import { Feed } from "./data/feed.js";
 import { sleep } from "./data/source.js";
-import { establishTrust } from "./data/trust.js";
+import { establishTrust, followHost } from "./data/trust.js";
 import { App, Failure } from "./view/app.js";
 import { Timeline } from "./view/format.js";
 
 const REDRAW_MS = 60;
 const RETRY_MS = 5000;
+const NO_AREAS = [];
 
 let room = null;
 let isScheduled = false;
@@ -43,7 +44,9 @@ try {
   const { first_close_ms, interval_ms } = feed.schedule;
   const signed = new Timeline({ firstStartMs: first_close_ms - interval_ms, intervalMs: interval_ms });
   const timeline = demo?.timeline ? new Timeline(demo.timeline, signed) : signed;
-  room = { feed, demo, timeline, pin: trust.pin, tree: trust.areas ?? [] };
+  room = { feed, demo, timeline, pin: trust.pin, tree: trust.areas ?? NO_AREAS };
+  const take = (areas, isSilent) => Object.assign(room, { tree: areas ?? NO_AREAS, isTreeOld: isSilent && Boolean(areas) });
+  if (trust.pin === "host" && !demo) followHost(trust, take);
   changed();
   // Countdowns move even when no node has news.
   setInterval(changed, 500);

@@ -1,13 +1,14 @@
 // Which committee the page believes, and on whose word.
 
 import { Committee } from "../proof/committee.js";
-import { COMMITTEE_CHARACTERS_MAX, Source } from "./source.js";
+import { COMMITTEE_CHARACTERS_MAX, Source, sleep } from "./source.js";
 
 /** A node that lies could otherwise lead the search for a pinned committee on for ever. */
 const EARLIER_EPOCHS_MAX = 1000;
 const FILE = { charactersMax: COMMITTEE_CHARACTERS_MAX };
 /** It may have a tree of areas. It comes from the host that is trusted for the code. */
 const CONFIG = { charactersMax: 256 << 20 };
+const CONFIG_POLL_MS = 10_000;
 
 /**
  * A committee file in config.json settles it, and no link can override that. Otherwise the file comes from a
@@ -39,6 +40,29 @@ export async function establishTrust() {
     }
   }
   throw new Error(reasons.join("; "));
+}
+
+/**
+ * A page stays open for months, while its host switches districts. `take` gets the areas each time that they are read,
+ * which are the same object unless they have changed, and whether the host has failed to serve them.
+ */
+export async function followHost({ host, committee, areas }, take) {
+  for (;;) {
+    await sleep(CONFIG_POLL_MS);
+    const config = await host.get("/config.json", CONFIG).catch(() => null);
+    const fingerprint = config && fingerprintOf(config.committee);
+    if (fingerprint && fingerprint !== committee.fingerprint) return location.reload();
+    if (fingerprint && JSON.stringify(config.areas) !== JSON.stringify(areas)) areas = config.areas;
+    take(areas, !fingerprint);
+  }
+}
+
+function fingerprintOf(file) {
+  try {
+    return new Committee(file).fingerprint;
+  } catch {
+    return null;
+  }
 }
 
 /**

@@ -21,7 +21,7 @@ import { stretchOf } from "./stretch.js";
 import { System, Waiting } from "./system.js";
 import { useChanges } from "./usual.js";
 
-export function App({ feed, demo, timeline, pin, tree }) {
+export function App({ feed, demo, timeline, pin, tree, isTreeOld }) {
   const [theme, toggleTheme] = useTheme();
   const [choices, choose] = useAddress();
   const { latest } = feed;
@@ -35,6 +35,7 @@ export function App({ feed, demo, timeline, pin, tree }) {
     <main>
       ${fresh.state === "stale" && html`<${Stale} ...${fresh} label=${timeline.label(latest.interval)} />`}
       ${loss?.isOutage && html`<${Outage} ...${loss} label=${timeline.label(latest.interval)} />`}
+      ${isTreeOld && html`<${OldTree} />`}
       ${fresh.state !== "live" && html`<${Locked} feed=${feed} />`}
       ${["stale", "waiting"].includes(fresh.state) && html`<${Certificates} feed=${feed} />`}
       <${Forgeries} feed=${feed} />
@@ -55,7 +56,7 @@ function Panels(props) {
   const name = find(districts) || find(feed.latest.districts) ? wanted : null;
   const select = (district) => choose({ district, area: null });
   const addUp = () => addUpAreas(areasAt(tree, timeline.signed.startMs(stretch.interval)), publication);
-  const areas = useMemo(() => new Map(publication && addUp().map((area) => [area.id, area])), [publication]);
+  const areas = useMemo(() => new Map(publication && addUp().map((area) => [area.id, area])), [publication, tree]);
   const area = areas.get(choices.area);
   const usualForm = districts.length > TILES_MAX && tree.length === 0 ? "table" : "load";
   const form = FORMS.some(([it]) => it === choices.view) ? choices.view : usualForm;
@@ -101,6 +102,13 @@ function Stale({ label, retired, early, overdueMs, witnesses, needed }) {
     </div>
   `;
 }
+
+const OldTree = () => html`
+  <div class="alarm" role="alert">
+    <${Icon} name="warning" />
+    <div><h2>The areas may be out of date</h2><p>This page's host does not serve them now, so a switch would not show. Districts' totals are not affected.</p></div>
+  </div>
+`;
 
 function Outage({ label, counted, enrolled, leftOut, silenced, thin }) {
   const names = (totals) => someOf(totals.map((total) => total.district));
