@@ -1,11 +1,13 @@
 """Times, gaps, epochs and silent operators, against a committee that exists only in memory."""
 
 import threading
+import tracemalloc
 from functools import partial
 
 import pandas as pd
 import pytest
 from gridsum import Client, Invalid, Unavailable
+from gridsum.encoding import VERSION, sequence, u8, u32, u64
 from gridsum.epochs import Epochs, Handover
 from support import Cabal, Network, history, intervals_of, serving, set_clock
 
@@ -180,3 +182,24 @@ def test_a_false_handover_is_refused(complaint, handover):
 def test_a_missing_file_of_authorities_is_not_taken_for_an_outage():
     with pytest.raises(FileNotFoundError, match=r"absent\.pem"):
         Client.from_url("https://localhost:1", fingerprint="00" * 32, ca="absent.pem")
+
+
+@pytest.mark.parametrize("many", ["statements", "signatures"])
+def test_a_run_that_nobody_signed_is_refused_before_its_items_become_objects(client, many):
+    """Each item of a few bytes would become an object of a kilobyte."""
+    count, bodies = 10_000, history({2: FIRST})
+    summary = FIRST.fingerprint + u32(0) + u64(2) + bytes(32) + u8(0) + u32(count) + bytes(32)
+    refused = u8(0) + u8(1) + u8(0) + bytes(20)
+    items = u32(0) + sequence([refused] * count) if many == "statements" else sequence([bytes(65)] * count)
+    run, signed = u8(VERSION) + summary + items, bodies["/v1/intervals/2"]["signed"]
+
+    def peak_bytes(answer):
+        reader = client(bodies | {"/v1/intervals/2": signed, "/v1/publications": answer})
+        tracemalloc.start()
+        with pytest.raises(Unavailable):
+            reader.audit(2)
+        peak = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+        return peak
+
+    assert peak_bytes(b"\xff" * len(run)) + 2 * 2**20 > peak_bytes(run)

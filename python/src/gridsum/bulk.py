@@ -5,7 +5,7 @@ only its figures are taken out. Its tags need no checking: bytes that nobody sig
 """
 
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from .committee import REFUSALS
 from .encoding import VERSION, Reader
@@ -27,19 +27,20 @@ def run_bytes_max(slices: int) -> int:
     return RUN_BYTES + 4096 + (DISTRICTS_MAX + 1) * (5 + NAME_BYTES_MAX + _PUBLISHED.size + slices * _PART_BYTES)
 
 
-def publication(body: bytes) -> Publication:
-    """The first of a run with all its fields, for the caller to verify."""
+def publication(body: bytes, verify: Callable[[SignedSummary], None]) -> Publication:
+    """The first of a run with all its fields. They become objects only once they are known to be signed."""
+    require(next(publications(body, verify), None) is not None, "the run of totals is empty")
     reader = Reader(body, "the run of totals")
-    require(reader.number(1) == VERSION, "the run of totals has another version")
+    reader.take(1)
     return Publication.parse({"signed": SignedSummary.read(reader), "statements": reader.sequence(Statement.read)})
 
 
-def publications(body: bytes) -> Iterator[tuple[SignedSummary, list[Row]]]:
-    """Each summary, with the rows under its root. Its signatures are for the caller to verify."""
+def publications(body: bytes, verify: Callable[[SignedSummary], None]) -> Iterator[tuple[SignedSummary, list[Row]]]:
+    """Each summary, with the rows under its root. It is verified first, so that no liar chooses how many those are."""
     reader = Reader(body, "the run of totals")
     require(reader.number(1) == VERSION, "the run of totals has another version")
     while not reader.done:
-        signed = SignedSummary.read(reader)
+        verify(signed := SignedSummary.read(reader))
         require(reader.number(4) == signed.summary.statements, "statements are missing or spare")
         try:
             rows, encodings = _statements(body, reader.offset, signed.summary.statements)

@@ -14,7 +14,7 @@ import pandas as pd
 import requests
 
 from . import cover
-from .areas import Areas
+from .areas import Areas, WatchedAreas
 from .audit import Audit, Auditor
 from .authorities import Authorities
 from .committee import Committee
@@ -166,16 +166,21 @@ class Client:
         """A table like that of `totals` for the latest interval, and then for each new one, without end.
 
         An interval that is not published when a later one is out is logged, and comes out of order if it ever is.
+        With `after`, later ones wait for it, for 24 intervals or two notices, so that no restart can skip it.
 
         Args:
+            areas: a file is read again when it changes.
             after: begin after this interval, such as the last that you stored before a restart.
             patience_s: raise `Stale` once totals have been stale for so long. By default that is only logged.
         """
         tree = _tree(areas, district is not None or bool(scope))
+        watched = None if areas is None or isinstance(areas, Areas) else WatchedAreas(areas)
         names = district if district is None or isinstance(district, str) else list(district)
 
         def read(interval: int) -> pd.DataFrame:
             table = self._table(names, scope, range(interval, interval + 1), allow_gaps=False)
+            if watched:
+                return watched.current().totals(table)
             return tree.totals(table) if tree else table
 
         return follow(self._source, read, None if after is None else int(after), patience_s)

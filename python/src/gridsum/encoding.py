@@ -124,9 +124,10 @@ class Reader:
         require(tag <= 1, f"{self._what} has an unknown tag")
         return tag == 1
 
-    def sequence(self, read: Callable[[Self], T]) -> tuple[T, ...]:
-        """Every item takes bytes, so a false count runs out of them before it fills the memory."""
-        return tuple(read(self) for _ in range(self.number(4)))
+    def sequence(self, read: Callable[[Self], T], most: int = 2**32) -> tuple[T, ...]:
+        """A false count runs out of bytes. Give the `most` that there can be if a short item makes a large object."""
+        require((count := self.number(4)) <= most, f"{self._what} has too many items")
+        return tuple(read(self) for _ in range(count))
 
     def string(self) -> str:
         try:

@@ -6,7 +6,7 @@ from .encoding import VERSION, Reader
 from .epochs import Epochs
 from .errors import require
 from .hashing import climb
-from .totals import Endorsement, SignedSummary, Statement
+from .totals import SIGNATURES_MAX, Endorsement, SignedSummary, Statement
 
 EXCERPT_BYTES_MAX = 2**13
 EXCERPT_BYTES_USUAL = 1024
@@ -19,8 +19,8 @@ def verified(body: bytes, district: str, epochs: Epochs) -> Iterator[tuple[int, 
     while not reader.done:
         interval, roster = reader.u64(), reader.hex(32)
         amendment, count = reader.hex(32) if reader.flag() else None, reader.number(4)
-        signatures, position = reader.sequence(Endorsement.read), reader.number(4)
-        shown = reader.sequence(lambda each: (Statement.read(each), each.sequence(lambda it: it.take(32))))
+        signatures, position = reader.sequence(Endorsement.read, SIGNATURES_MAX), reader.number(4)
+        shown = reader.sequence(lambda each: (Statement.read(each), each.sequence(lambda it: it.take(32))), 2)
         roots = {climb(statement.leaf, at, count, path) for at, (statement, path) in enumerate(shown, position)}
         require(len(roots) == 1, "the statements are not those that were signed")
         committee = epochs.in_charge(interval)

@@ -17,18 +17,25 @@ _POLL_S = 0.2
 _POLL_OVERDUE_S = 2.0
 # With each new interval, so many of those that could not be had are asked for again, in turn.
 _RETRIES_MAX = 96
+# A committee mends by itself what is a notice old. An interval is waited for during two notices, and at least these.
+_AWAITED_INTERVALS_MIN = 24
 
 
 def follow(source: Source, read: Callable[[int], T], after: int | None, patience_s: float | None) -> Iterator[T]:
-    """`read` raises `Unavailable` for an interval that cannot be had. One that is not there is passed over for now."""
+    """`read` raises `Unavailable` for an interval that cannot be had.
+
+    One that is not there is passed over for now. But a reader that resumes `after` an interval knows of no gap
+    before it, so that one is given its intervals in order.
+    """
     wanted = None if after is None else after + 1
-    passed_over: deque[int] = deque()
+    passed_over = deque(() if after is None else _gaps_before(source, after))
     while True:
         latest = _wait_for(source, wanted or 0, patience_s)
         new = range(latest if wanted is None else wanted, latest + 1)
         again = [passed_over.popleft() for _ in range(min(len(passed_over), _RETRIES_MAX))]
         for interval in (*again, *new):
-            if (totals := _insist(source, read, interval, patience_s)) is not None:
+            is_awaited = after is not None and interval in new
+            if (totals := _insist(source, read, interval, is_awaited, patience_s)) is not None:
                 yield totals
                 continue
             if interval in new:
@@ -37,14 +44,30 @@ def follow(source: Source, read: Callable[[int], T], after: int | None, patience
         wanted = latest + 1
 
 
-def _insist(source: Source, read: Callable[[int], T], interval: int, patience_s: float | None) -> T | None:
+def _gaps_before(source: Source, after: int) -> list[int]:
+    """Intervals that are still unpublished, so that an earlier run, which had `after`, must have passed them over."""
+    recent = range(max(0, after - _RETRIES_MAX), after + 1)
+    try:
+        source.follow_epochs()
+        found = source.statements(None, recent, allow_gaps=True)
+    except Unavailable as error:
+        log.warning("cannot look for gaps before interval %d: %s", after, error)
+        return []
+    return [it for it in recent if it not in found and source.lacks(it)] if after in found else []
+
+
+def _insist(
+    source: Source, read: Callable[[int], T], interval: int, is_awaited: bool, patience_s: float | None
+) -> T | None:
     """A fault of the network may pass, so only the operators' word makes a gap."""
     failing_since = None
     while True:
         try:
             return read(interval)
         except Unavailable as error:
-            if source.lacks(interval):
+            awaited = max(2 * source.epochs.in_charge(interval).terms.notice_intervals, _AWAITED_INTERVALS_MIN)
+            is_worth_waiting = is_awaited and not source.epochs.is_overdue(interval + awaited)
+            if not is_worth_waiting and source.lacks(interval):
                 return None
             if failing_since is None:
                 failing_since = time.monotonic()

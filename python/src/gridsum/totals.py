@@ -29,6 +29,9 @@ from .hashing import climb, digest, merkle_root
 Row = tuple[str | None, int | None, Refusal | None, int, int]
 """A statement's district, Wh and refusal, then its meters: counted, and enrolled."""
 
+SIGNATURES_MAX = 255
+"""An operator's number is one byte."""
+
 
 class Published(Record):
     status: Literal["published"]
@@ -152,7 +155,7 @@ class SignedSummary(Record):
             "statements": reader.number(4),
             "root": reader.hex(32),
         }
-        return cls.parse({"summary": summary, "signatures": reader.sequence(Endorsement.read)})
+        return cls.parse({"summary": summary, "signatures": reader.sequence(Endorsement.read, SIGNATURES_MAX)})
 
     def verify(self, committee: Committee) -> None:
         named = (self.summary.committee, self.summary.epoch)

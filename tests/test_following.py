@@ -1,0 +1,85 @@
+"""Readers that go on for ever: what they do when totals come out of order, and when their areas change."""
+
+import json
+import os
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+
+import requests
+from gridsum import Client
+from programs import GRIDSUM, until
+from python.support import Network
+
+EARLY = 1_000
+
+
+def latest(committee):
+    return int(Client(committee.file).totals(scope="system").interval[0])
+
+
+def keeping_back(interval, is_kept, note=len):
+    """A network on which every operator denies one interval while `is_kept()`."""
+
+    def serve(_url, path, request):
+        note(path)
+        if re.search(rf"/v1/intervals/{interval}(/|$|\?)", path) and is_kept():
+            return None
+        answer = requests.get(request.url, timeout=60)
+        if "/v1/signed-totals" in path and answer.ok and is_kept():
+            body = answer.json()
+            return json.dumps(body | {"totals": [it for it in body["totals"] if it["interval"] != interval]}).encode()
+        return answer.content if answer.ok else None
+
+    return Network(serve)
+
+
+def test_a_reader_that_resumes_gets_no_interval_before_an_overdue_one(past, caplog):
+    gap, kept = latest(past) - 3, [True]
+    tables = Client(past.file, session=keeping_back(gap, lambda: kept)).follow(after=gap - 2)
+    assert next(tables).interval[0] == gap - 1
+    with ThreadPoolExecutor() as pool:
+        following = pool.submit(next, tables)
+        until(lambda: f"interval {gap}" in caplog.text)
+        kept.clear()
+        assert [following.result().interval[0], next(tables).interval[0]] == [gap, gap + 1]
+
+
+def test_a_reader_that_resumes_beyond_a_gap_gets_it_once_it_is_published(past):
+    """It is published once the reader has asked for the latest totals."""
+    gap, asked = latest(past) - 4, []
+    network = keeping_back(gap, lambda: not any("/latest/" in path for path in asked), asked.append)
+    tables = Client(past.file, session=network).follow(after=gap + 1)
+    assert [table.interval[0] for table in islice(tables, 2)] == [gap, gap + 2]
+
+
+def write_areas(file, region):
+    """It is dated back, since a file that has only just changed may be half written."""
+    draft = file.with_name("draft")
+    draft.write_text(f"district,region\nDistrict 003,{region}\n")
+    os.utime(draft, (EARLY, EARLY))
+    draft.replace(file)
+
+
+def test_python_follows_a_file_of_areas_that_changes(past, tmp_path):
+    write_areas(file := tmp_path / "areas.csv", "North")
+    tables = Client(past.file).follow(areas=file, after=7)
+    before = next(tables).district[0]
+    write_areas(file, "South")
+    after = next(tables).district[0]
+    write_areas(file, "NULL")
+    assert [before, after, next(tables).district[0]] == ["North", "South", "South"]
+
+
+def test_the_command_follows_a_file_of_areas_that_changes(past, tmp_path):
+    write_areas(file := tmp_path / "areas.csv", "North")
+    command = [GRIDSUM, "totals", "--committee", past.file, "--interval=200", "--follow", "--json", "--areas", file]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as follower:
+        regions = (json.loads(line)["totals"][0]["district"] for line in follower.stdout)
+        before = next(regions)
+        write_areas(file, "South")
+        # The pipe holds some lines from before.
+        after = "South" in islice(regions, 1000)
+        follower.kill()
+    assert (before, after) == ("North", True)
