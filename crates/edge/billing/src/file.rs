@@ -122,8 +122,21 @@ impl Standing {
         Ok(Compiled { calendar, mean_prices })
     }
 
-    /// Checks that a meter can hold every period's calendar. That does not depend on prices.
-    pub fn check_length(&self, committee: &Committee) -> Result<(), FileError> {
+    /// Checks that every period will have a calendar. That does not depend on prices.
+    pub fn check_periods(&self, committee: &Committee) -> Result<(), FileError> {
+        self.check_length(committee)?;
+        if self.repeats() && self.file.spot.is_none() {
+            // After the last date that a band names, one year is like another.
+            let last_distinct = self.distinct_periods()?.last().copied().unwrap_or(0);
+            for number in 0..PERIODS_MAX.min(last_distinct + 1 + PERIODS_IN_A_YEAR_MAX) {
+                self.compile(number, committee, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that a meter can hold every period's calendar.
+    fn check_length(&self, committee: &Committee) -> Result<(), FileError> {
         let file = &self.file;
         // A year has the longest month, and the day on which the clocks go back.
         for number in 0..if self.repeats() { PERIODS_IN_A_YEAR_MAX } else { 1 } {
@@ -319,11 +332,19 @@ impl File {
     fn explain(&self, error: CalendarError, calendar: &Calendar) -> Mistake {
         let CalendarError::NarrowBand(band) = error else { return Mistake(None, error.to_string()) };
         let (size, size_min) = (calendar.band_intervals(band.into()), calendar.band_intervals_min());
+        let name = self.names().get(usize::from(band)).copied();
+        let is_of_dates = self.band.iter().all(|rule| Some(&rule.name) != name || rule.dates.is_some());
+        let remedy = match is_of_dates && self.every.is_some() {
+            true => "every period needs every band, so give these dates another band's name",
+            false => "widen it, or lengthen the period",
+        };
+        let day =
+            crate::civil::start(calendar, calendar.first).map(|it| it.date().to_string()).unwrap_or_default();
         let what = format!(
-            "the band has {size} intervals, and with fewer than {size_min} it would show readings; \
-             widen it, or lengthen the period"
+            "the band has {size} intervals in the period from {day}, and with fewer than {size_min} it would show \
+             readings; {remedy}"
         );
-        Mistake(self.names().get(usize::from(band)).map(|name| name.span()), what)
+        Mistake(name.map(Spanned::span), what)
     }
 }
 

@@ -1,18 +1,18 @@
 //! The framing of a Green Button feed: NAESB ESPI resources in Atom entries, tied together by their links.
 
-use jiff::Timestamp;
+use jiff::civil::DateTime;
+use jiff::{Timestamp, ZonedDateTime};
 use std::fmt::{self, Display, Formatter, Write};
 use uuid::Uuid;
 
 const ROOT: &str = "/espi/1_1/resource";
 
-/// The path of the resource that says that times are in UTC. Every feed has it.
+/// The path of the resource that names the local time. Every feed has it.
 pub const LOCAL_TIME: &str = "LocalTimeParameters/1";
 /// What ends a feed.
 pub const END: &str = "</feed>\n";
-/// No offset, and the rule that means "no daylight saving".
-const UTC: &str = "<dstEndRule>FFFFFFFF</dstEndRule><dstOffset>0</dstOffset>\
-    <dstStartRule>FFFFFFFF</dstStartRule><tzOffset>0</tzOffset>";
+/// The rule that means "no daylight saving".
+const NO_RULE: u32 = u32::MAX;
 
 /// Writes one feed's entries.
 pub struct Atom {
@@ -26,8 +26,14 @@ impl Atom {
         Self { namespace: Uuid::new_v5(&Uuid::NAMESPACE_OID, owner), updated }
     }
 
-    /// Starts the feed. `next` is the URL of its next page.
-    pub fn start(&self, f: &mut impl Write, title: &str, next: Option<&str>) -> fmt::Result {
+    /// Starts the feed. `next` is the URL of its next page. Its local time is that of the year from `local` on.
+    pub fn start(
+        &self,
+        f: &mut impl Write,
+        title: &str,
+        next: Option<&str>,
+        local: &ZonedDateTime,
+    ) -> fmt::Result {
         writeln!(f, r#"<?xml version="1.0" encoding="UTF-8"?>"#)?;
         writeln!(f, r#"<feed xmlns="http://www.w3.org/2005/Atom">"#)?;
         writeln!(f, "<id>{}</id>\n<title>{}</title>", self.id("feed").urn(), Escaped(title))?;
@@ -35,7 +41,8 @@ impl Atom {
         if let Some(next) = next {
             writeln!(f, r#"<link rel="next" href="{}"/>"#, Escaped(next))?;
         }
-        self.entry(f, LOCAL_TIME, &[], "UTC", "LocalTimeParameters", UTC)
+        let zone = local.time_zone().iana_name().unwrap_or_default();
+        self.entry(f, LOCAL_TIME, &[], zone, "LocalTimeParameters", &local_time(local))
     }
 
     /// Writes one resource. Only its title is escaped.
@@ -67,6 +74,33 @@ impl Atom {
     pub fn id(&self, name: &str) -> Uuid {
         Uuid::new_v5(&self.namespace, name.as_bytes())
     }
+}
+
+/// The zone's winter time, and its next two changes if those are to summer time and back.
+fn local_time(from: &ZonedDateTime) -> String {
+    let (now, mut changes) = (from.offset(), from.time_zone().following(from.timestamp()));
+    let (mut winter, mut summer, mut rules) = (now, now, [NO_RULE; 2]);
+    if let (Some(away), Some(back)) = (changes.next(), changes.next())
+        && back.offset() == now
+    {
+        (winter, summer) = (now.min(away.offset()), now.max(away.offset()));
+        rules = [rule(now.to_datetime(away.timestamp())), rule(away.offset().to_datetime(back.timestamp()))];
+        rules.rotate_left(usize::from(now == summer));
+    }
+    let ([start, end], offset) = (rules, winter.seconds());
+    format!(
+        "<dstEndRule>{end:08X}</dstEndRule><dstOffset>{}</dstOffset>\
+         <dstStartRule>{start:08X}</dstStartRule><tzOffset>{offset}</tzOffset>",
+        summer.seconds() - offset
+    )
+}
+
+/// ESPI's `DstRuleType`, for a change on this weekday of its month: the first to the fourth, or the last.
+fn rule(at: DateTime) -> u32 {
+    let operator = if at.day() + 7 > at.days_in_month() { 7 } else { 2 + (at.day() - 1) / 7 };
+    let fields =
+        [(at.month(), 28), (operator, 25), (at.weekday().to_monday_one_offset(), 17), (at.hour(), 12)];
+    fields.iter().map(|&(value, bit)| (value as u32) << bit).sum::<u32>() + 60 * at.minute() as u32
 }
 
 /// ESPI counts in whole seconds.

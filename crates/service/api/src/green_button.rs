@@ -20,7 +20,7 @@ impl Display for Feed<'_> {
         let updated = self.page.totals.last().map_or(Timestamp::UNIX_EPOCH, |row| row.end_utc);
         // The utility's key is the same at every operator and in every epoch.
         let atom = Atom::new(&self.committee.terms().utility.0, updated);
-        atom.start(f, "gridsum totals", self.page.next.as_deref())?;
+        atom.start(f, "gridsum totals", self.page.next.as_deref(), &jiff::ZonedDateTime::default())?;
         atom.entry(f, "ReadingType/1", &[], "Net energy in Wh", "ReadingType", &self.reading_type())?;
 
         let mut by_district = BTreeMap::<_, Vec<_>>::new();

@@ -84,6 +84,7 @@ pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::
                 "meter {meter} has other figures for {} to {}; --undo forgets those, given their own row",
                 other.opened, other.closed
             ),
+            None if undo => rows::NOT_RECORDED.into(),
             None if lacks_export && exporting.contains(&meter.0) => {
                 format!("meter {meter} has stated export, so the row needs its figures")
             }
@@ -91,8 +92,8 @@ pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::
                 "meter {meter} has a ratio; give it in a column `ratio`, or 1 there if these figures are multiplied already"
             ),
             None if !display.is_long_or_whole(&known[&meter.0], &moves, &periods)? => format!(
-                "the closing figures must be read {DAYS_MIN} days or more after the opening ones, unless a move or a \
-                 change of key is recorded for both days"
+                "the closing figures must be read {DAYS_MIN} days or more after the opening ones, unless each day is \
+                 that of a recorded move, a change of key, or the start of billing"
             ),
             _ => {
                 held.push(display.clone());
@@ -159,6 +160,16 @@ impl Display {
         }
         // Each event's day, and the last on which its display may be said to be read.
         let mut events = Vec::from_iter(moves.days(self.meter).into_iter().map(|day| day..=day));
+        // Billing begins with the first calendar, and again after days that have none.
+        let resumed =
+            periods.windows(2).filter(|pair| pair[0].calendar.period().end < pair[1].calendar.first);
+        events.extend(
+            periods
+                .first()
+                .into_iter()
+                .chain(resumed.map(|pair| &pair[1]))
+                .map(|it| it.first_day..=it.first_day),
+        );
         for at in
             rows.keys().into_iter().flat_map(|(_, it)| [it.start, it.end]).filter(|&it| it < Interval::MAX)
         {

@@ -9,7 +9,7 @@ use gridsum_protocol::label::Label;
 use gridsum_protocol::{Interval, MeterId};
 use jiff::civil::Date;
 use sqlx::AssertSqlSafe;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
 
 const TABLE: &str = "moves";
@@ -28,16 +28,20 @@ pub async fn record_moves(store: &Store, path: &Path, undo: bool) -> anyhow::Res
     for (line, meter, _) in moves.extract_if(.., |(_, meter, _)| !known.contains_key(meter)) {
         bad.push(BadRow::new(path, line, format!("meter {} was never enrolled", Label(meter))));
     }
-    bad.sort_by_key(|row| row.line);
 
-    let (count, mut writer) = (moves.len(), store.level_writer().await?);
-    let moves = moves.into_iter().map(|(_, meter, day)| (meter, day.to_string())).collect();
-    let moves = writer.change_moves(undo, moves).await?;
-    if !moves.is_empty() {
-        writer.record(Entry::Moves { undo, moves });
+    let mut writer = store.level_writer().await?;
+    let key = |&(_, meter, day): &(u64, MeterId, Date)| (meter, day.to_string());
+    let changed = writer.change_moves(undo, moves.iter().map(key).collect()).await?;
+    let forgotten = HashSet::<_>::from_iter(&changed);
+    for (line, ..) in moves.extract_if(.., |it| undo && !forgotten.contains(&key(it))) {
+        bad.push(BadRow::new(path, line, rows::NOT_RECORDED.into()));
+    }
+    bad.sort_by_key(|row| row.line);
+    if !changed.is_empty() {
+        writer.record(Entry::Moves { undo, moves: changed });
     }
     writer.commit().await?;
-    Ok((count, bad))
+    Ok((moves.len(), bad))
 }
 
 impl Writer {

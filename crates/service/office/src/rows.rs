@@ -6,6 +6,9 @@ use std::fmt;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
+/// Why a row cannot be undone.
+pub(crate) const NOT_RECORDED: &str = "it is not recorded, so nothing was forgotten";
+
 /// A row that was left out, and why.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BadRow {
@@ -53,6 +56,16 @@ impl Column {
 pub(crate) fn read<const N: usize>(
     path: &Path,
     columns: [Column; N],
+    take: impl FnMut(u64, [&str; N]) -> Result<(), String>,
+) -> anyhow::Result<Vec<BadRow>> {
+    read_lasting(path, columns, None, take)
+}
+
+/// The same. With `until`, which says how long a row holds, a time in any other column makes a row bad.
+pub(crate) fn read_lasting<const N: usize>(
+    path: &Path,
+    columns: [Column; N],
+    until: Option<&str>,
     mut take: impl FnMut(u64, [&str; N]) -> Result<(), String>,
 ) -> anyhow::Result<Vec<BadRow>> {
     let unreadable = || format!("cannot read {}", path.display());
@@ -76,7 +89,9 @@ pub(crate) fn read<const N: usize>(
     let numbers = columns.iter().filter(|it| !matches!(it.0, Column::Text(_))).filter_map(|it| it.1);
     let cells = |at| all.iter().flatten().filter_map(move |row| row.cells.get(at));
     let marks = DecimalMarks::from_iter(numbers.flat_map(cells));
+    let read = Vec::from_iter(columns.iter().filter_map(|it| it.1));
     let mut take = |row: Row| {
+        until.map(|remedy| row.refuse_unread_time(&header, &read, remedy)).transpose()?;
         let value = |&(column, at): &(Column, Option<usize>)| match (
             column,
             at.filter(|&at| !is_no_value(&row.cells[at])),

@@ -4,7 +4,7 @@ use crate::town;
 use gridsum_audit::record::{Entry, Outcome, Record};
 use gridsum_ceremony::files::establish_key;
 use gridsum_client::access::Access;
-use gridsum_fixtures::process::Logged;
+use gridsum_fixtures::process::{Guarded, Logged};
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::amendment::RosterChange;
 use gridsum_protocol::evidence::{Accusation, Evidence};
@@ -181,4 +181,22 @@ fn nor_do_they_hold_up_the_command_that_follows_the_totals() {
     let log = town.log();
     let printed = log.lines().filter_map(|line| line.strip_prefix("Interval ")?.split(',').next());
     assert_eq!(Vec::from_iter(printed), ["1", "3", "5", "6", "2", "7"]);
+}
+
+#[test]
+fn a_reader_that_follows_prints_an_overdue_interval_though_it_takes_seconds_to_fetch() {
+    let town = crate::town(None, &[("Harbour", 0..2)]);
+    town.publish(3, |_, _| Some(500));
+    town.served.write().unwrap().overdue = vec![1, usize::MAX];
+    let (_reader, lines) = Guarded::printing(&mut town.gridsum("totals --interval 0 --json --follow"));
+    let mut printed =
+        lines.map(|line| serde_json::from_str::<serde_json::Value>(&line).unwrap()["interval"].take());
+    assert_eq!([printed.next().unwrap(), printed.next().unwrap()], [0, 2]);
+    town.served.write().unwrap().slow = Some((1, std::time::Duration::from_secs(3)));
+    town.served.write().unwrap().overdue = vec![usize::MAX];
+    let is_printed = (4..30).any(|until| {
+        town.publish(until, |_, _| Some(500));
+        printed.next().unwrap() == 1
+    });
+    assert!(is_printed);
 }

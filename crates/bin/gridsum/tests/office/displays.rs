@@ -780,3 +780,32 @@ fn a_row_of_a_few_days_settles_a_households_or_a_devices_only_stay() {
     assert_eq!(billed(&town, 1, 1), "apportioned 150 0, apportioned 72 0 settled, apportioned 450 0");
     assert!(billed(&town, 2, 1).contains("display 112 0 settled"), "{}", billed(&town, 2, 1));
 }
+
+#[test]
+fn the_display_from_the_start_of_billing_settles_a_household_that_leaves_in_the_first_days() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [first, ..] = weeks(&town);
+    town.send(&town.open_office(), [stated(&first, 1)]);
+    town.write("moves.csv", "meter,day\n1,2025-10-30\n");
+    town.run(0, "moves moves.csv");
+    assert!(record(&town, 1, "", "1,2025-10-28,0,,2025-10-30,600,").contains("6 days or more"));
+    record(&town, 0, "", "1,2025-10-27,0,,2025-10-30,600,");
+    assert!(billed(&town, 1, 0).starts_with("apportioned 600 0 settled, apportioned 72 0"));
+}
+
+#[test]
+fn undoing_a_row_that_is_not_recorded_says_so() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [first, ..] = weeks(&town);
+    town.send(&town.open_office(), [stated(&first, 1)]);
+    let figures = |meter| format!("{HEADER}\n{meter},2025-11-03,0,,2025-11-10,600,\n");
+    let moves = |meter| format!("meter,day\n{meter},2025-10-30\n");
+    for (command, [held, slip]) in [("displays", [1, 2].map(figures)), ("moves", [1, 2].map(moves))] {
+        town.write("held.csv", &held);
+        town.write("slip.csv", &slip);
+        town.run(0, &format!("{command} held.csv"));
+        let (out, said) = town.run(1, &format!("{command} slip.csv --undo"));
+        assert!(out.starts_with("Forgot 0 ") && said.contains("line 2: it is not recorded"), "{out}{said}");
+        assert!(town.run(0, &format!("{command} held.csv --undo")).0.starts_with("Forgot 1 "));
+    }
+}

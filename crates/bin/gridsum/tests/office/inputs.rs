@@ -153,3 +153,20 @@ fn a_password_in_the_wrong_place_is_not_repeated_and_other_slips_are_named() {
         assert!(said.contains(slip) && !said.contains("hunter2"), "{said}");
     }
 }
+
+#[test]
+fn a_standing_file_that_lacks_a_band_in_a_later_period_fails_its_review() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let office = gridsum_billing::file::Standing::office_line(&town.office.public());
+    let review = |name: &str| {
+        let bands = format!(
+            "{{ name = '{name}', dates = [2025-10-22] }}, {{ name = 'night', hours = '22:00-07:00' }}"
+        );
+        let head = "time_zone = 'Europe/Brussels'\nfirst_day = 2025-10-20\nevery = '7 days'";
+        town.write("standing.toml", &format!("{office}\n{head}\nband = [{bands}, {{ name = 'day' }}]"));
+        town.gridsum("calendar review standing.toml").output().unwrap()
+    };
+    let said = String::from_utf8(review("holiday").stderr).unwrap();
+    assert!(said.contains("from 2025-10-27") && said.contains("another band's name"), "{said}");
+    assert!(review("night").status.success());
+}

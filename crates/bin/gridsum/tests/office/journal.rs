@@ -284,7 +284,7 @@ fn no_damage_to_a_journal_passes_for_a_whole_restore() {
 }
 
 #[test]
-fn damage_that_no_restore_has_met_yet_makes_an_office_unready() {
+fn damage_that_no_restore_has_met_yet_stops_an_office_until_it_has_a_new_journal() {
     let town = town(None, &[("Harbour", 1..3)]);
     let week = week(&town, 0);
     town.send(&town.open_office(), [honest(&week, 1)]);
@@ -292,9 +292,46 @@ fn damage_that_no_restore_has_met_yet_makes_an_office_unready() {
     bytes[HEAD_BYTES + 8] ^= 1;
     std::fs::write(town.path(JOURNAL), bytes).unwrap();
     town.write("office.log", "");
-    let _office = town.start_office("--admin-listen 127.0.0.1:0");
+    let office = town.start_office("--admin-listen 127.0.0.1:0");
     town.eventually("the error", || town.log().contains("is damaged at byte 256"));
     assert_eq!(crate::operating::get(&town, "/readyz").0, 503);
+
+    let request = [town.seal(honest(&week, 2))];
+    assert_eq!(town.post(&office, &request), [Response::Wait]);
+    town.write("moves.csv", "meter,day\n1,2025-10-23\n");
+    assert!(town.run(3, "moves moves.csv").1.contains("is damaged at byte 256"));
+    assert!(town.run(0, "status").1.contains("is damaged at byte 256"));
+    std::fs::remove_file(town.path(JOURNAL)).unwrap();
+    town.run(0, &format!("new-journal {JOURNAL}"));
+    town.send(&office, [honest(&week, 2)]);
+    drop(office);
+    town.restore(None);
+    drop(town.open_office());
+    assert_eq!(stored(&town).len(), 2);
+}
+
+/// The journal has been replaced twice. Its volume is away in a restore, so another is written, and then it is back.
+#[test]
+fn a_journal_that_was_taken_for_lost_does_not_pass_for_the_successor_of_a_later_one() {
+    for backup in [None, Some("backup")] {
+        let (town, new_journal) = (town(None, &[("Harbour", 1..3)]), format!("new-journal {JOURNAL}"));
+        week(&town, 0);
+        drop(town.open_office());
+        town.back_up("backup");
+        for _ in 0..2 {
+            std::fs::remove_file(town.path(JOURNAL)).unwrap();
+            town.run(0, &new_journal);
+        }
+        std::fs::rename(town.path(JOURNAL), town.path("away")).unwrap();
+        town.restore(backup);
+        assert!(Town::refusal(&mut town.command(RUN)).is_some());
+        town.run(0, &new_journal);
+        drop(town.open_office());
+        moves(&town, "", "1,2025-10-23");
+        let said = Town::refusal(&mut town.command(&format!("{RUN} --journal away")));
+        assert!(said.is_some_and(|it| it.contains("older than the database")), "{backup:?}");
+        assert_eq!(select(&town, &["COUNT(*)"], "moves"), ["1"]);
+    }
 }
 
 /// It is copied in several transactions, and replayed in several.

@@ -74,6 +74,8 @@ pub struct Served {
     pub waits: Vec<String>,
     /// Intervals whose totals are kept back. While there are any, the latest totals are served too.
     pub overdue: Vec<usize>,
+    /// An interval whose totals take so long to come.
+    pub slow: Option<(usize, Duration)>,
 }
 
 impl Town {
@@ -372,6 +374,8 @@ fn operators(served: Arc<RwLock<Served>>) -> Router {
             if found.is_none() {
                 served.write().unwrap().waits.extend(query);
             }
+            let slow = served.read().unwrap().slow.filter(|it| it.0 == interval);
+            tokio::time::sleep(slow.unwrap_or_default().1).await;
             found.map(Json).ok_or(DENIAL)
         };
     let latest = async |served: Shared| {

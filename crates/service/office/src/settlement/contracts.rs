@@ -76,13 +76,18 @@ impl Tariffs {
 
 fn read_contracts(path: &Path, days: &Days) -> anyhow::Result<BTreeMap<(MeterId, Date), String>> {
     let mut contracts = BTreeMap::new();
-    let bad =
-        rows::read(path, ["meter", "day", "tariff"].map(rows::Column::Text), |_, [meter, day, tariff]| {
+    let columns = ["meter", "day", "tariff"].map(rows::Column::Text);
+    let bad = rows::read_lasting(
+        path,
+        columns,
+        Some("A contract holds until its meter's next row"),
+        |_, [meter, day, tariff]| {
             let (meter, day) = (rows::parse::<Label>(meter, "a meter's id")?, days.parse(day)?);
             match contracts.insert((meter.0, day), tariff.to_owned()) {
                 Some(_) => Err(format!("meter {meter} has another row for {day}")),
                 None => Ok(()),
             }
-        })?;
+        },
+    )?;
     bad.first().map_or(Ok(contracts), |row| Err(anyhow::anyhow!("{row}")))
 }

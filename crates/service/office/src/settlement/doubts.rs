@@ -1,5 +1,6 @@
 //! What is in doubt on an invoice, in words. The terminal and the settlement view both show these.
 
+use super::notices::Notable;
 use super::{Basis, Bill, Displayed};
 use gridsum_billing::unbelieved::SharedBy;
 use serde::Serialize;
@@ -19,16 +20,19 @@ pub enum Mark {
 impl Bill {
     /// Its kinds.
     pub fn marks(&self) -> impl Iterator<Item = Mark> + use<> {
-        let is_corrected =
-            self.display == Some(Displayed::Settled) || self.shared_by == Some(SharedBy::Display);
-        let is_refused = self.display.is_some_and(|it| it != Displayed::Settled);
-        [
-            (is_corrected, Mark::Corrected),
-            (is_refused, Mark::DisplayRefused),
-            (self.forgotten_fall, Mark::MayBeTooHigh),
-        ]
-        .into_iter()
-        .filter_map(|(holds, mark)| holds.then_some(mark))
+        self.notable().marks()
+    }
+
+    pub(super) fn notable(&self) -> Notable {
+        Notable {
+            meter: self.invoice.meter,
+            basis: self.basis,
+            is_carrying: self.carried_intervals.is_some(),
+            is_over_class: self.over_class,
+            display: self.display,
+            shared_by: self.shared_by,
+            forgotten_fall: self.forgotten_fall,
+        }
     }
 
     /// A sentence for each doubt, the weightiest first. `has_gaps` says whether its statement has spread any energy.

@@ -2,7 +2,7 @@
 
 use super::accounts::Account;
 use super::usage::Usage;
-use super::{Basis, Settlement};
+use super::{Basis, Notices, Settlement};
 use futures::TryStreamExt;
 use gridsum_api::espi::{self, Atom};
 use gridsum_billing::civil;
@@ -18,11 +18,11 @@ const COLUMNS: [&str; 9] =
 const FLOWS: [Flow; 2] = [Flow::Import, Flow::Export];
 
 impl Settlement {
-    /// Writes a row for each figure of each household, in order of meter. Returns the meters that exceed their class.
-    pub async fn export_csv(&self, out: impl Write) -> anyhow::Result<Vec<Label>> {
+    /// Writes a row for each figure of each household, in order of meter.
+    pub async fn export_csv(&self, out: impl Write) -> anyhow::Result<Notices> {
         let (calendar, mut csv) = (&self.period.calendar, gridsum_sheet::writer(out, true));
         csv.write_record(COLUMNS)?;
-        let over_class = self
+        let notices = self
             .each_household(|account, usage| {
                 let (first_day, last_day) = civil::dates(calendar, usage.stay)?.into_inner();
                 let (meter, district, basis) = (Label(account.meter), &account.district, usage.basis);
@@ -44,18 +44,18 @@ impl Settlement {
             })
             .await?;
         csv.flush()?;
-        Ok(over_class)
+        Ok(notices)
     }
 
     /// Writes a Green Button feed. Each household's stay is a usage point, with one reading for each figure.
-    /// Returns the meters that exceed their class.
-    pub async fn export_green_button(&self, mut out: impl Write) -> anyhow::Result<Vec<Label>> {
+    pub async fn export_green_button(&self, mut out: impl Write) -> anyhow::Result<Notices> {
         // Any statement, move or amendment may have changed any figure, and a reader keeps the newest.
         let now = gridsum_protocol::row::utc(gridsum_client::now_ms());
         let (atom, mut text) = (Atom::new(self.store.deployment().await?.as_bytes(), now), String::new());
         let mut described = BTreeSet::new();
-        atom.start(&mut text, "gridsum energy by band", None)?;
-        let over_class = self
+        let local = self.midnight(0).in_tz(&self.period.calendar.time_zone)?;
+        atom.start(&mut text, "gridsum energy by band", None, &local)?;
+        let notices = self
             .each_household(|account, usage| {
                 self.usage_point(&atom, &mut text, &mut described, Label(account.meter), &usage)?;
                 Ok(out.write_all(std::mem::take(&mut text).as_bytes())?)
@@ -63,23 +63,23 @@ impl Settlement {
             .await?;
         out.write_all((text + espi::END).as_bytes())?;
         out.flush()?;
-        Ok(over_class)
+        Ok(notices)
     }
 
     async fn each_household(
         &self,
         mut take: impl FnMut(&Account, Usage) -> anyhow::Result<()>,
-    ) -> anyhow::Result<Vec<Label>> {
-        let (mut pages, mut over_class) = (self.accounts(), Vec::new());
+    ) -> anyhow::Result<Notices> {
+        let (mut pages, mut notices) = (self.accounts(), Notices::default());
         while let Some(page) = pages.try_next().await? {
             for account in &page {
-                over_class.extend(account.is_over_class.then_some(Label(account.meter)));
                 for usage in self.usage(account).await? {
+                    notices.add(&self.notable(account, &usage));
                     take(account, usage)?;
                 }
             }
         }
-        Ok(over_class)
+        Ok(notices)
     }
 
     /// `described` has the reading types that the feed holds already.
@@ -98,16 +98,26 @@ impl Settlement {
         atom.entry(f, &point, &[&readings, espi::LOCAL_TIME], &meter.to_string(), "UsagePoint", electric)?;
 
         let period = espi::period(self.midnight(usage.stay.from_day), self.midnight(usage.stay.until_day));
-        // ESPI's codes for "valid" and "estimated using reference day".
-        let quality = if usage.basis == Basis::Statement { 0 } else { 8 };
+        // ESPI's codes for "valid", "questionable" and "estimated using reference day".
+        let quality = match usage.basis {
+            Basis::Statement => 0,
+            Basis::Unknown => 10,
+            _ => 8,
+        };
         for (index, flow) in FLOWS.into_iter().enumerate() {
-            let mut kwh_by_bands = BTreeMap::<u16, u64>::new();
+            let mut kwh_by_bands = BTreeMap::<u16, Option<u64>>::new();
+            // Import that is not known is a reading without a value.
+            if usage.basis == Basis::Unknown && flow == Flow::Import {
+                kwh_by_bands.insert(self.in_one_figure(0)[0].bands, None);
+            }
             for figure in usage.figures[index].iter().chain(&usage.unmetered[index]) {
-                *kwh_by_bands.entry(figure.bands).or_default() += figure.kwh;
+                *kwh_by_bands.entry(figure.bands).or_default().get_or_insert(0) += figure.kwh;
             }
             for (bands, kwh) in kwh_by_bands {
-                let title =
-                    format!("{flow} {}", band_names(Figure { bands, kwh }, &self.period.calendar).join("+"));
+                let title = format!(
+                    "{flow} {}",
+                    band_names(Figure { bands, kwh: 0 }, &self.period.calendar).join("+")
+                );
                 // Another period's calendar may give the same numbers to other bands.
                 let kind = format!("ReadingType/{}-{flow}-{bands}", self.period.first_day);
                 if described.insert(kind.clone()) {
@@ -116,9 +126,10 @@ impl Settlement {
                 let reading = format!("{readings}/{flow}-{bands}");
                 let blocks = format!("{reading}/IntervalBlock");
                 atom.entry(f, &reading, &[&blocks, &kind], &title, "MeterReading", "")?;
+                let value = kwh.map(|kwh| format!("<value>{kwh}</value>")).unwrap_or_default();
                 let block = format!(
                     "<interval>{period}</interval><IntervalReading><ReadingQuality><quality>{quality}</quality>\
-                     </ReadingQuality><timePeriod>{period}</timePeriod><value>{kwh}</value></IntervalReading>"
+                     </ReadingQuality><timePeriod>{period}</timePeriod>{value}</IntervalReading>"
                 );
                 atom.entry(f, &format!("{blocks}/1"), &[], &title, "IntervalBlock", &block)?;
             }

@@ -13,6 +13,7 @@ mod estimate;
 mod export;
 mod invoices;
 mod losses;
+mod notices;
 mod parts;
 mod peers;
 mod reconciliation;
@@ -26,14 +27,16 @@ pub use displayed::Displayed;
 pub use doubts::Mark;
 pub use invoices::{Basis, Bill, CsvRow};
 pub use losses::Loss;
+pub use notices::Notices;
 pub use reconciliation::{ALLOWANCE_DEFAULT, Balance, Verdict};
 pub use series::{Caveat, Point, Series, Source};
 pub use summary::Summary;
 
 use crate::moves::Moves;
 use crate::store::{Period, Store};
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use gridsum_protocol::billing::{BANDS_MAX, Stay};
+use gridsum_protocol::row::utc;
 use jiff::civil::Date;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -102,6 +105,23 @@ impl Settlement {
     /// The period.
     pub fn period(&self) -> &Period {
         &self.period
+    }
+
+    /// Fails unless the period's days before this one are over, or by default all. Estimates would bill the future.
+    pub async fn ensure_over(&self, until_day: Option<u8>) -> anyhow::Result<()> {
+        let (period, until_day) = (&self.period, until_day.unwrap_or(self.whole().until_day));
+        let end = period.calendar.midnight(until_day.into());
+        // A rehearsal's days do not go by the clock.
+        let is_over = period.start(end) <= utc(gridsum_client::now_ms())
+            || self.store.next_interval().await? >= end
+            || self.store.believed_meters(period).await? > 0;
+        ensure!(
+            is_over,
+            "the period from {} to {} is not over, so only a household that has left can be billed, with `invoices --meter`",
+            period.first_day,
+            period.last_day
+        );
+        Ok(())
     }
 
     async fn other(&self, period: &Period) -> anyhow::Result<Self> {

@@ -30,6 +30,8 @@ pub(super) async fn file(
     let body = match name.as_str() {
         "reconciliation.csv" => balances(&settlement).await.map_err(failure)?.into(),
         "invoices.csv" | "invoices.jsonl" => {
+            let too_early = |why: anyhow::Error| Problem::new(StatusCode::CONFLICT, why.to_string());
+            settlement.ensure_over(None).await.map_err(too_early)?;
             let (tariff, (mut sender, chunks)) = (state.tariff(&settlement).await?, mpsc::channel(1));
             // An error cuts the response off, so that half a file is not taken for the whole.
             tokio::spawn(async move {

@@ -65,7 +65,7 @@ pub fn run(Args { command, json }: Args) -> anyhow::Result<ExitCode> {
     match command {
         Command::Review { source, period, intervals, trust } => {
             let (standing, committee) = (Standing::read(&source.file)?, trust.committee()?);
-            standing.check_length(&committee)?;
+            standing.check_periods(&committee)?;
             for number in period.map_or_else(|| standing.distinct_periods(), |number| Ok(vec![number]))? {
                 if let Some(compiled) = source.show(&standing, number, &committee, json)?
                     && intervals
@@ -86,7 +86,7 @@ fn approve(source: &Source, folder: &Folder, json: bool) -> anyhow::Result<()> {
     folder.refuse_root()?;
     let (standing, committee, path) =
         (Standing::read(&source.file)?, folder.adopted()?, folder.keys().standing_file());
-    standing.check_length(&committee)?;
+    standing.check_periods(&committee)?;
     for number in standing.distinct_periods()? {
         source.show(&standing, number, &committee, json)?;
     }

@@ -60,12 +60,16 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
             if !args.every_household {
                 keep_one_household(&mut bills, args.period.period.and_then(|date| period.day(date)))?;
             }
+            settlement.ensure_over(bills.last().map(|it| it.invoice.stay.until_day)).await?;
             for Bill { invoice, doubts, .. } in bills.iter().filter(|it| !it.doubts.is_empty()) {
                 eprintln!("The invoice from {}: {}", invoice.first_day, doubts.join(" "));
             }
             print(bills)?;
         }
-        None => settlement.invoices(&tariff).try_for_each(|bills| std::future::ready(print(bills))).await?,
+        None => {
+            settlement.ensure_over(None).await?;
+            settlement.invoices(&tariff).try_for_each(|bills| std::future::ready(print(bills))).await?;
+        }
     }
     eprintln!("{} to {}: {summary}", period.first_day, period.last_day);
     if summary.mean_priced > 0 && !args.accept_mean_prices {

@@ -135,13 +135,12 @@ pub fn run(Args { command, database, journal }: Args) -> anyhow::Result<ExitCode
             Command::Series(args) => series::run(args, &database).await,
             Command::Export { period, green_button } => {
                 let (settlement, out) = (period.open(&database).await?, BufWriter::new(io::stdout()));
-                let over_class = match green_button {
+                settlement.ensure_over(None).await?;
+                let notices = match green_button {
                     true => settlement.export_green_button(out).await?,
                     false => settlement.export_csv(out).await?,
                 };
-                for meter in over_class {
-                    eprintln!("Meter {meter} exceeds its class. Inspect it, or give it a new key and enrol that as industrial.");
-                }
+                notices.to_string().lines().skip(1).for_each(|line| eprintln!("{line}"));
                 Ok(ExitCode::SUCCESS)
             }
             Command::Status(format) => {

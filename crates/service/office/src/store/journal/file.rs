@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_os::files::Draft;
-use gridsum_protocol::Hash;
+use gridsum_protocol::{Hash, UnixMs};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io;
@@ -33,6 +33,8 @@ pub(super) struct Head {
     pub generation: u32,
     pub start: Position,
     pub end: Position,
+    /// Later than that of the journal which it replaces. In a file that was begun without it, the padding gives 0.
+    pub begun_ms: UnixMs,
 }
 
 /// Why a journal cannot be used.
@@ -62,9 +64,10 @@ pub(super) struct JournalFile(pub PathBuf);
 
 impl JournalFile {
     /// Fails with [`io::ErrorKind::AlreadyExists`] rather than replace anything.
-    pub fn create(path: &Path, deployment: Hash, generation: u32) -> io::Result<()> {
+    pub fn create(path: &Path, deployment: Hash, generation: u32, begun_ms: UnixMs) -> io::Result<()> {
         let start = Position { bytes: HEAD_BYTES as u64, hash: Hash(rand::random()) };
-        Draft::with(path, 0o600, &Head { deployment, generation, start, end: start }.encode()?)?.create()
+        Draft::with(path, 0o600, &Head { deployment, generation, start, end: start, begun_ms }.encode()?)?
+            .create()
     }
 
     pub fn head(&self) -> Result<Head, Fault> {

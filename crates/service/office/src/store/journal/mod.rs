@@ -15,6 +15,8 @@ use super::writer::Writer;
 use anyhow::{Context, bail, ensure};
 use entry::{BEFORE_ALL, Cursor};
 use file::{Fault, Head, JournalFile, Position};
+use gridsum_client::now_ms;
+use gridsum_protocol::UnixMs;
 use serde::{Deserialize, Serialize};
 use std::convert::Infallible;
 use std::io::ErrorKind;
@@ -24,6 +26,8 @@ use std::time::Duration;
 
 const MARK: &str = "journal";
 const DEFAULT_NAME: &str = "office.journal";
+/// What an office that cannot read its journal through says that it cannot store.
+const SCRUBBED: &str = "statements safely";
 const FIRST_GENERATION: u32 = 1;
 /// One transaction replays so much.
 const REPLAYED_BYTES: u64 = 2 << 20;
@@ -43,6 +47,12 @@ struct Mark {
     copied: Option<Cursor>,
     /// The file that has replaced it. The database has all of this one by then, as the other's copy may be unfinished.
     successor: Option<String>,
+    /// When it was begun. A database that was restored counts generations again, so they alone order no two journals.
+    #[serde(default)]
+    begun_ms: UnixMs,
+    /// The byte at which the daily reading has found damage. Nothing that is appended could then be restored.
+    #[serde(default)]
+    damaged_at: Option<u64>,
 }
 
 /// The journal of a [`Writer`] that may add to it.
@@ -74,7 +84,10 @@ impl Standing {
             Self::NoJournal => true,
             Self::Stranger(..) => false,
             Self::Known(_, head, mark) => {
-                mark.applied == head.end && mark.copied.is_none() && mark.successor.is_none()
+                mark.applied == head.end
+                    && mark.copied.is_none()
+                    && mark.successor.is_none()
+                    && mark.damaged_at.is_none()
             }
         }
     }
@@ -114,7 +127,7 @@ impl Store {
     pub async fn with_journal(mut self, path: PathBuf) -> anyhow::Result<Self> {
         let (deployment, mut writer) = (self.deployment().await?.parse()?, self.writer().await?);
         if writer.get(MARK).await?.is_none() && !path.exists() {
-            let made = JournalFile::create(&path, deployment, FIRST_GENERATION);
+            let made = JournalFile::create(&path, deployment, FIRST_GENERATION, now_ms());
             made.with_context(|| format!("cannot create the journal {}; check --journal", path.display()))?;
             tracing::info!(journal = %path.display(), "began a journal");
         }
@@ -136,8 +149,9 @@ impl Store {
         // A journal that can still be read may have what the database lacks.
         let has_old = is_usable(self.catch_up().await)? && self.setting(MARK).await?.is_some();
         let (path, deployment) = (resolved(path)?, self.deployment().await?.parse()?);
-        let generation = Mark::decode(self.setting(MARK).await?)?.map_or(0, |mark| mark.generation) + 1;
-        match JournalFile::create(&path, deployment, generation) {
+        let old = Mark::decode(self.setting(MARK).await?)?;
+        let (generation, begun_ms) = old.map_or((0, 0), |mark| (mark.generation, mark.begun_ms));
+        match JournalFile::create(&path, deployment, generation + 1, now_ms().max(begun_ms + 1)) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 bail!("{} exists; move it away, and keep it", path.display())
             }
@@ -165,6 +179,7 @@ impl Store {
         let is_level = standing.is_level();
         if let Standing::Known(file, _, mark) = standing {
             on_disk(&file, move |file| file.read(mark.applied, 0)).await?;
+            mark.check_sound(&file)?;
         }
         ensure!(is_level, "the database and its journal are not level yet; a running office makes them so");
         Ok(())
@@ -193,23 +208,38 @@ impl Store {
 
     /// Reads the whole journal each day. Damage in what has been applied would else show only when a restore needs it.
     pub async fn scrub_journal(self) -> Infallible {
-        let scrub = async |file: JournalFile| {
-            let Head { start: mut at, end, .. } = on_disk(&file, JournalFile::head).await?;
-            while at.is_before(end) {
-                (_, at) = on_disk(&file, move |file| file.read(at, REPLAYED_BYTES)).await?;
-            }
-            Ok(())
-        };
         loop {
-            let outcome = self.note(
-                "statements safely",
-                scrub(JournalFile(self.journal.clone().unwrap_or_default())).await,
-            );
+            let outcome = self.scrub().await;
             if let Err(error) = &outcome {
                 tracing::error!("{error:#}");
             }
             tokio::time::sleep(if outcome.is_ok() { SCRUB_PAUSE } else { SCRUB_RETRY_PAUSE }).await;
         }
+    }
+
+    /// The database keeps what it finds, so that every process stops adding to a damaged journal.
+    async fn scrub(&self) -> anyhow::Result<()> {
+        let file = JournalFile(self.journal.clone().unwrap_or_default());
+        let Head { start: mut at, end, begun_ms, .. } = on_disk(&file, JournalFile::head).await?;
+        let read = async {
+            while at.is_before(end) {
+                (_, at) = on_disk(&file, move |file| file.read(at, REPLAYED_BYTES)).await?;
+            }
+            anyhow::Ok(())
+        };
+        let outcome = read.await;
+        let damaged_at = match outcome.as_ref().map_err(|error| error.downcast_ref()) {
+            Ok(()) => None,
+            Err(Some(&Unusable { fault: Fault::Damaged(at), .. })) => Some(at),
+            Err(_) => return self.note(SCRUBBED, outcome),
+        };
+        let mut writer = self.note(SCRUBBED, self.writer().await)?;
+        let mark = Mark::decode(writer.get(MARK).await?)?;
+        if let Some(mark) = mark.filter(|it| it.begun_ms == begun_ms && it.damaged_at != damaged_at) {
+            writer.mark(&Mark { damaged_at, ..mark }).await?;
+            self.note(SCRUBBED, writer.commit().await)?;
+        }
+        outcome
     }
 
     /// A writer on a level database, which may [record](Writer::record) entries.
@@ -232,6 +262,7 @@ impl Store {
                     writer.appender = Some(Appender { file, mark, entries });
                 }
                 Standing::Known(file, _, mark) => {
+                    mark.check_sound(&file)?;
                     writer.appender = Some(Appender { file, mark, entries: Vec::new() });
                     return Ok(writer);
                 }
@@ -302,7 +333,7 @@ impl Writer {
         if self.get("deployment").await? != Some(head.deployment.to_string()) {
             bail!(Unusable { path: file.0, fault: Fault::OtherDeployment });
         }
-        Ok(match mark.filter(|mark| mark.generation >= head.generation) {
+        Ok(match mark.filter(|mark| mark.generation >= head.generation || mark.begun_ms > head.begun_ms) {
             Some(Mark { successor: Some(path), .. }) => {
                 bail!(Unusable { path: file.0, fault: Fault::Replaced(path) })
             }
@@ -315,7 +346,8 @@ impl Writer {
     async fn adopt(&mut self, file: &JournalFile, head: Head) -> anyhow::Result<()> {
         let copied = (self.has_entries().await? || head.end == head.start).then_some(BEFORE_ALL);
         let path = self.store.shortened(&resolved(&file.0)?);
-        self.mark(&Mark { path, generation: head.generation, applied: head.start, copied, successor: None })
+        let Head { generation, start: applied, begun_ms, .. } = head;
+        self.mark(&Mark { path, generation, applied, copied, successor: None, begun_ms, damaged_at: None })
             .await
     }
 
@@ -325,6 +357,10 @@ impl Writer {
 }
 
 impl Mark {
+    fn check_sound(&self, file: &JournalFile) -> Result<(), Unusable> {
+        self.damaged_at.map_or(Ok(()), |at| Err(Unusable { path: file.0.clone(), fault: Fault::Damaged(at) }))
+    }
+
     fn decode(setting: Option<String>) -> anyhow::Result<Option<Self>> {
         Ok(setting.as_deref().map(serde_json::from_str).transpose()?)
     }
