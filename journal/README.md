@@ -102,6 +102,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [A figure for the whole district](whole-districts.md): a margin without the variance, and a final series that first moved the sun into the night.
 - [A week in a minute](a-week-in-a-minute.md): whose clock to wind on, too many open rounds, and a page that shows bills.
 - [Wrong bills](wrong-bills.md): the office believed what meters said of themselves, and no price is right for merged bands.
+- [Values that are read once, and success that is not checked](read-once-and-unchecked-success-in-readers.md), in readers and the office.
 - [A margin that cannot be known](industrial-meters.md): three works among 5,000 homes, and why a signed count of them was not needed.
 
 ## Meters and their sources

@@ -19,7 +19,7 @@ A silent meter's days are simply cut there.
 
 Means, balances and the series make no use of it. A typing slip would otherwise move the neighbours' bills, and a reconciliation is to compare what meters have signed.
 
-A row of under six days is taken [only between two moves or changes of key](bugs/bug-short-only-stay.md).
+A row of under six days is taken [only between two moves or changes of key](bugs/bug-short-only-stay.md), or [from the start of billing](bugs/bug-first-days-display-refused.md).
 
 ## Rows in intervals
 

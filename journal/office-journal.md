@@ -20,7 +20,7 @@ One file, to which every write that nobody else could repeat is appended. The da
 | What if none is named? | Refuse to start, or a default beside the database. | At first the default, with a warning, since it outlasts every restore. Now it [refuses](#starting-safely). |
 
 A first journal, one that replaces a lost one, and a backup from before the journal are one case. The database replays the journal that is new to it from the start, and is then copied into it, with a cursor in the same setting.
-So the copy may be cut short at any point. A backup from before the journal doubles it once. A journal's generation says which of two is the later, and an older one is never adopted, since its moves would replace newer ones.
+So the copy may be cut short at any point. A backup from before the journal doubles it once. A journal's generation and the time of its beginning say which of two is the later, and an older one is never adopted, since its moves would replace newer ones.
 
 A replay checks each signature again. It waits until the database has the calendar, and as many adoptions as were known when the statement came, and invoices wait with it. A statement whose key has been replaced since is set aside as evidence, as it was the first time.
 

@@ -90,7 +90,7 @@ estimates, or a lie. Over the period the two add up to exactly what is stated an
 | `outage` | an estimate, where under 90% were counted. A period with both a power cut and a network's outage gets the mean of the two |
 
 1. Each total is scaled to all enrolled meters. One that was refused is [filled in](dark-districts.md), as `filled_wh` shows, or is the band's mean if its district never has one. An area's `filled_wh` is that of its refused districts alone.
-2. Homes in a power cut use nothing, so what the bills lack is first taken from what step 1 added to outages.
+2. Homes in a power cut use nothing, so what the bills lack is first taken from what step 1 added to outages. If the estimates' error can explain the rest, the outages are taken [wholly for power cuts, or wholly for none](bugs/bug-estimate-lights-power-cut.md).
 3. What is left of the gap is shared in proportion to the energy that step 1 added, whatever its sign. A part as large as the bills' rounding and estimates is spread evenly. The estimates' part, and all that falls to a complete total, is the residual.
 4. Each band then adds up to its bills. Where meters have merged bands, the bills only bound a band's energy, and the totals decide within those bounds. So solar export is not moved into the night.
 
@@ -109,6 +109,7 @@ estimates, or a lie. Over the period the two add up to exactly what is stated an
 | has over a tenth of its meters silent | figures and a warning, since the bills then say little of the readings that were missed | `many_estimates` | 1 |
 | is billed for other meters than it counted, in over 1% of its readings | figures and a warning. A statement does not say how much was used in which district | `other_meters` | 1 |
 | counted under 90% of its meters in some intervals | figures and a warning | `outage` | 0 |
+| has estimates whose error could make its outages power cuts or none | figures for the likelier, and a warning | `power_in_doubt` | 0 |
 | has industrial meters | figures and a warning. Energy that one of them missed is in the right band, but is spread over it | `industrial` | 0 |
 
 **Do not publish the series.** It tells the office nothing new. But with the public totals it gives its reader each band's gap, as the reconciliation does, and that is the energy of the homes that the public lists show as missing,

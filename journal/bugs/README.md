@@ -631,6 +631,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [calendar-rot](bug-calendar-rot.md): a damaged calendar kept the true one out.
 - [calendar-stuck](bug-calendar-stuck.md): a corrected calendar could never be published.
 - [finer-prices](bug-finer-prices.md): an hourly committee took each hour's first price.
+- [holiday-band-ends-calendars](bug-holiday-band-ends-calendars.md): an approved standing file made no calendar for a period without a holiday.
 - [late-calendar-skipped](bug-late-calendar-skipped.md): meters were called past a calendar that was still to come.
 - [liars-strand-calendar](bug-liars-strand-calendar.md): two liars could strand a calendar.
 - [long-calendar-approved](bug-long-calendar-approved.md): operators approve a calendar that no meter can hold.
@@ -674,6 +675,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [corrections-not-shown](bug-corrections-not-shown.md): a bill did not show its corrections.
 - [cut-down-invoice-called-wrong](bug-cut-down-invoice-called-wrong.md): a home's check called an honest estimate wrong.
 - [daily-figures-by-clock](bug-daily-figures-by-clock.md): whoever set the clock got a figure for each day.
+- [damaged-journal-serves](bug-damaged-journal-serves.md): the office gave receipts into a journal that it knew to be damaged.
 - [database-taken-for-file](bug-database-taken-for-file.md): `--database` took whatever it did not know for a file.
 - [day-as-instant](bug-day-as-instant.md): a move that was given as an instant got the day as written.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
@@ -687,12 +689,15 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [early-enrolment-misses-contract](bug-early-enrolment-misses-contract.md): a meter that was enrolled a little early got the standard tariff.
 - [empty-database-passes-for-new](bug-empty-database-passes-for-new.md): a database that names no journal cannot miss one.
 - [enquiry-shows-unmetered-time](bug-enquiry-shows-unmetered-time.md): a stranger could tell that a statement has unmetered time.
+- [estimate-lights-power-cut](bug-estimate-lights-power-cut.md): one dead meter's estimate became load in a power cut.
 - [estimate-shows-few-in-a-band](bug-estimate-shows-few-in-a-band.md): an estimate followed the few homes that fed in during one band.
 - [estimate-shows-former-household](bug-estimate-shows-former-household.md): a new household's estimate was the statement of the one before.
 - [estimates-across-restore](bug-estimates-across-restore.md): estimates from before and after a restore show the statement that came between.
 - [estimates-leak](bug-estimates-leak.md): an estimate showed a few neighbours' statements.
 - [estimates-of-two-runs](bug-estimates-of-two-runs.md): two estimates for one period show the statement that came between.
+- [export-drops-unknown](bug-export-drops-unknown.md): a Green Button feed dropped energy that could not be estimated, in silence.
 - [export-stale](bug-export-stale.md): a corrected feed looked no newer.
+- [first-days-display-refused](bug-first-days-display-refused.md): the display from the start of billing could not settle the first six days.
 - [first-sample-forgets-falls](bug-first-sample-forgets-falls.md): a new meter's wrong first sample has the old one's leap billed as exact.
 - [forged-call-repeats-statements](bug-forged-call-repeats-statements.md): a forged call made a meter send its statements again.
 - [forgotten-former-key](bug-forgotten-former-key.md): one start without the old key gave up its periods.
@@ -743,6 +748,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [office-token-never-sent](bug-office-token-never-sent.md): an office that needed a token got no statement.
 - [old-backup-loses-statements](bug-old-backup-loses-statements.md): a statement that no meter holds any more is lost with the database.
 - [old-office-skips-journal](bug-old-office-skips-journal.md): an office of 1bd5d95f gave receipts after the upgrade.
+- [older-journal-passes-for-newer](bug-older-journal-passes-for-newer.md): an older journal was taken for the successor of a newer one.
 - [older-outbox-hides-dip](bug-older-outbox-hides-dip.md): an outbox that went back into a deeper dip hid a later one.
 - [ordinary-billing-files-refused](bug-ordinary-billing-files-refused.md): ordinary files of prices and displays were refused, and an absurd row was recorded without a word.
 - [password-in-stray-url](bug-password-in-stray-url.md): an error repeated a password that was given in the wrong place.
@@ -765,6 +771,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
 - [return-hides-thaw](bug-return-hides-thaw.md): a leap that passed for a fall's return left the week before exact.
 - [rot-deletes-neighbour](bug-rot-deletes-neighbour.md): a flipped bit in one stored statement could delete another meter's.
+- [running-period-is-billed](bug-running-period-is-billed.md): a period that was not over was billed whole.
 - [seen-leap-billed-as-exact](bug-seen-leap-billed-as-exact.md): a leap that cost a reading is billed as exact.
 - [series-follows-estimates](bug-series-follows-estimates.md): the series overruled a complete total.
 - [series-invents-power-cut-load](bug-series-invents-power-cut-load.md): the series had load in a power cut.
@@ -792,6 +799,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [thaw-unnoticed](bug-thaw-unnoticed.md): four kinds of thaw left a wrong invoice unmarked.
 - [two-invoices-cannot-be-checked](bug-two-invoices-cannot-be-checked.md): a household with two invoices in a period could not check them.
 - [undercut-boundary-billed](bug-undercut-boundary-billed.md): a sample that the next one showed to be too high was billed as exact.
+- [undo-forgets-nothing](bug-undo-forgets-nothing.md): `--undo` claimed rows that the office never had.
 - [unenrolled-days-charged](bug-unenrolled-days-charged.md): days before enrolment were charged.
 - [unenrolled-time-believed](bug-unenrolled-time-believed.md): a key was believed for time in which it was not enrolled.
 - [unheard-amendment-billed](bug-unheard-amendment-billed.md): an office that could not hear of amendments billed a thief's statement as exact.
@@ -835,6 +843,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [export-without-handover](bug-export-without-handover.md): an export left out the handover.
 - [fast-clock-stops-new-auditor](bug-fast-clock-stops-new-auditor.md): an auditor that first started with a fast clock audited nothing.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
+- [follow-never-prints-slow-gap](bug-follow-never-prints-slow-gap.md): `totals --follow` never printed an overdue interval that took 2 s to fetch.
 - [follower-ends-on-one-fetch](bug-follower-ends-on-one-fetch.md): a command that followed totals ended on one failed fetch.
 - [green-button-unmarked](bug-green-button-unmarked.md): green Button gave half of the system's energy as a plain reading.
 - [half-promise-fills-mirror](bug-half-promise-fills-mirror.md): half a promise to push held 144 KiB.
@@ -857,17 +866,19 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [older-rows-in-pages](bug-older-rows-in-pages.md): pages of totals still gave older rows as the last before a time.
 - [one-other-receipt-fails-audit](bug-one-other-receipt-fails-audit.md): a sound receipt of another interval fails an audit.
 - [other-receipt-fails-audit](bug-other-receipt-fails-audit.md): two sound receipts failed an audit.
-- [overdue-interval-holds-up-follow](bug-overdue-interval-holds-up-follow.md): an overdue interval held up `gridsum totals --follow`.
 - [outage-audit](bug-outage-audit.md): what a stall held up was pruned as it was published.
+- [overdue-interval-holds-up-follow](bug-overdue-interval-holds-up-follow.md): an overdue interval held up `gridsum totals --follow`.
 - [posing-authority](bug-posing-authority.md): one operator's certificate authority could pose as the others.
 - [proxy-404-ends-history](bug-proxy-404-ends-history.md): a proxy's 404 passed for an operator's denial.
 - [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
 - [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
 - [python-energy-drops-period](bug-python-energy-drops-period.md): Python's `energy` dropped a period.
 - [python-follow-skips](bug-python-follow-skips.md): Python's `follow` skipped its backlog for a blip.
+- [python-follow-skips-at-restart](bug-python-follow-skips-at-restart.md): Python's `follow` skipped intervals at a restart.
 - [python-follow-trusts-proxy-404](bug-python-follow-trusts-proxy-404.md): Python's `follow` took a proxy's 404 for the operators' word.
 - [python-guesses-six-digits](bug-python-guesses-six-digits.md): Python guessed at a date of six digits.
 - [python-later-file-drops-totals](bug-python-later-file-drops-totals.md): with a later committee file, Python dropped sound totals and called a receipt invalid.
+- [python-liar-fills-memory](bug-python-liar-fills-memory.md): one liar took the Python client to 2.1 GB.
 - [range-ends-misread](bug-range-ends-misread.md): the ends of a range were misread.
 - [record-misses-offences](bug-record-misses-offences.md): the auditor's record of a liar was clean.
 - [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
@@ -897,6 +908,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [alarm-covers-stale](bug-alarm-covers-stale.md): another alarm covered the mark of old figures.
 - [apostrophe-empties-panel](bug-apostrophe-empties-panel.md): an apostrophe empties a panel.
 - [area-card-turns-into-district](bug-area-card-turns-into-district.md): an area's card turned into a district's.
+- [areas-ignore-end-column](bug-areas-ignore-end-column.md): a time in another column than `from` was passed over.
 - [areas-lack-new-district](bug-areas-lack-new-district.md): an area that lacked a district passed for whole.
 - [backlog-goes-to-nobody](bug-backlog-goes-to-nobody.md): the feed sent its backlog to nobody.
 - [bridge-keeps-good-figure](bug-bridge-keeps-good-figure.md): a bridged broker keeps a good figure.
@@ -912,12 +924,13 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [feeder-loses-its-point](bug-feeder-loses-its-point.md): a feeder loses its name and its point.
 - [feeder-name-goes-to-namesake](bug-feeder-name-goes-to-namesake.md): a feeder's name went to its namesake.
 - [hung-request-freezes-bill](bug-hung-request-freezes-bill.md): one unanswered request froze a bill.
-- [json-feed-skips-on-socket](bug-json-feed-skips-on-socket.md): `feed --json` loses lines on a socket.
 - [json-feed-skips](bug-json-feed-skips.md): `feed --json` lost the lines in its pipe.
+- [json-feed-skips-on-socket](bug-json-feed-skips-on-socket.md): `feed --json` loses lines on a socket.
 - [live-outlasts-feed](bug-live-outlasts-feed.md): the status stayed `live` without a feed.
 - [null-becomes-substation](bug-null-becomes-substation.md): NULL becomes a substation.
 - [old-will-follows-new-status](bug-old-will-follows-new-status.md): an old last will followed the new status.
 - [one-look-stales-feed](bug-one-look-stales-feed.md): one look at the topics made the feed stale for good.
+- [open-readers-keep-old-areas](bug-open-readers-keep-old-areas.md): readers that go on read their areas only once.
 - [page-alarms-silenced](bug-page-alarms-silenced.md): a liar's proof against itself stopped the page's alarms.
 - [page-frozen-by-long-answers](bug-page-frozen-by-long-answers.md): one liar froze the page at every poll.
 - [page-liar-hides-its-proofs](bug-page-liar-hides-its-proofs.md): old totals made the page misjudge true evidence.
@@ -927,6 +940,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [part-outgrows-payload-limit](bug-part-outgrows-payload-limit.md): parts outgrew a limit that the broker does not name.
 - [partial-area-counts-refused](bug-partial-area-counts-refused.md): a partial area's row counted the meters of its refused districts.
 - [partial-system-load](bug-partial-system-load.md): half of the system passed for its load in Prometheus.
+- [planner-drops-planned-switch](bug-planner-drops-planned-switch.md): `gridsum districts` deleted what people had added to `areas.csv`.
 - [planner-ignores-factories](bug-planner-ignores-factories.md): `gridsum districts` put a factory among homes without a word.
 - [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
 - [refused-name-passes-for-live](bug-refused-name-passes-for-live.md): a figure that the broker refuses by its name passes for published.
@@ -937,6 +951,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [tiles-claim-too-much](bug-tiles-claim-too-much.md): the settlement view's tiles claim too much.
 - [unknown-point-is-silent](bug-unknown-point-is-silent.md): an unknown point is silent.
 - [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.
+- [view-pauses-after-stall](bug-view-pauses-after-stall.md): after a long stall, the settlement view showed an old amount for a minute.
 - [write-points-drops-columns](bug-write-points-drops-columns.md): `--write-points` drops other columns.
 
 ## Networks and addresses

@@ -1,0 +1,14 @@
+# estimate-lights-power-cut: one dead meter's estimate became load in a power cut
+
+**Fixed.** With one of 60 meters billed by its peers, the final series had 112 kWh in hours without power, 36% of the usual load, and a residual of 0. On measured homes the error was over 6% for 45 of 63 choices of the dead meter.
+
+**Found by** an independent test of d9c22dcf, on real processes.
+
+**Cause.** The share of an outage that was dark came from the bills with their estimates, so an estimate's error passed for homes with power. What was left of the gap then went mostly to the outage too.
+
+**Fix.** One sum cannot give two unknowns, but an outage is nearly always a power cut or none. The nearer of the two is taken if the estimates' error, as the reconciliation bounds it, explains the rest. That rest then goes to the residual. If both fit, the rows are marked `power_in_doubt`.
+Two other witnesses were considered and not built. Bands without an outage show the silent home's size, but a home's shape differs from its peers'. Gaps in the statements show a power cut, but only of meters that stop with it.
+
+**Test.** `the_error_of_one_silent_meters_estimate_is_no_load_in_an_outage`. Without the fix it is 7,714 Wh off, of 30,000, and with it under 900.
+
+**Cost.** Where the estimate's error is over half of the outage's energy, the wrong one of the two is taken, and the error is the whole outage. Such rows have the mark.

@@ -1,0 +1,13 @@
+# open-readers-keep-old-areas: readers that go on read their areas only once
+
+**Fixed.** An open control room showed an area 51% too high, as "Live", 698 s after a feeder had been switched. `gridsum totals --follow` and Python's `follow` had the same fault.
+
+**Found by** an independent test of d9c22dcf in Chromium, and the other two by [a search](../read-once-and-unchecked-success-in-readers.md).
+
+**Cause.** Only the feed read the file again.
+
+**Fix.** A hosted page asks for its `config.json` every 10 s, says so while its host does not serve that, and loads afresh if it names another committee. `gridsum page` replaces that file in one step. The command shares the feed's code, and Python has the same rule.
+
+**Test.** `test_an_open_page_follows_its_hosts_areas_and_says_when_it_cannot`, `test_the_command_follows_a_file_of_areas_that_changes` and `test_python_follows_a_file_of_areas_that_changes`. Each fails without the fix.
+
+**Cost.** By estimate, a page with 34,000 districts fetches 3 MB every 10 s from its own host.
