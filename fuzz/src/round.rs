@@ -167,10 +167,18 @@ impl Play {
             Move::Restart(operator) => stage.restart(anyone(operator)),
             Move::Boot { operator, is_in_doubt, is_cleared, is_first_start, is_vouched } => {
                 let standing = if is_in_doubt { Standing::InDoubt } else { Standing::Sure };
+                let is_cold = is_in_doubt && !is_first_start;
                 stage.restart(anyone(operator));
                 stage.tell(
                     anyone(operator),
-                    Event::Past(Past { standing, is_cleared, is_first_start, is_vouched }),
+                    Event::Past(Past {
+                        standing,
+                        is_cleared,
+                        is_first_start,
+                        is_vouched,
+                        is_cold,
+                        may_count: is_cold,
+                    }),
                 );
                 self.booted.insert(anyone(operator));
             }
