@@ -5,7 +5,7 @@
 //! *deferred* until the socket is empty. Sending is half of a datagram's cost, so under a flood the gateway stops
 //! answering junk before it loses readings. A request for a whole piece of a handover is answered at once too. It costs
 //! its sender as much as a parcel does, and a meter that gets no answer loses every later reading. The same goes for a
-//! request for the time that is padded in full.
+//! request for the time that is padded in full. Short ones are answered at once too, but only within a share of what is read.
 //! But while uploads wait for the link, most requests for pieces go unanswered, since anyone can send them.
 
 mod pacer;
@@ -43,6 +43,9 @@ const IDLE_TICK: Duration = Duration::from_millis(200);
 const READS_MAX: usize = 32;
 /// How many requests may wait for the socket to be empty. More get no answer, and their senders try again.
 const DEFERRED_MAX: usize = 16_384;
+/// So many short requests for the time in each batch are not deferred. A meter that is back from an outage sends no reading
+/// until it has its answer, and that is when the socket is never empty. The bound leaves a flood of them little of the thread.
+const PROMPT_TIMES_MAX: usize = BATCH_DATAGRAMS / 4;
 /// How soon a meter that is turned away for the moment should come back.
 const RETRY_MS: u16 = 1000;
 /// For how long after uploads last waited pieces get only their [`PieceShare`], since they would otherwise wait again at once.
@@ -54,6 +57,8 @@ pub(crate) struct CoapServer {
     socket: Socket,
     sender: Sender,
     deferred: VecDeque<(Instant, Deferred)>,
+    /// What the batch at hand has left of [`PROMPT_TIMES_MAX`].
+    prompt_times: std::ops::Range<usize>,
     congested_until: Instant,
     pieces: PieceShare,
     /// The bytes that the batch at hand costs each sender's link, if the gateway paces any.
@@ -97,6 +102,7 @@ impl CoapServer {
             socket,
             sender,
             deferred,
+            prompt_times: 0..0,
             congested_until,
             pieces: PieceShare::new(rand::random()),
             charges: Vec::new(),
@@ -135,6 +141,7 @@ impl CoapServer {
             return true;
         };
         let (drained, now, now_ms) = (batch.drained(), Instant::now(), now_ms());
+        self.prompt_times = 0..PROMPT_TIMES_MAX;
         let arrivals = batch.filter_map(|datagram| {
             let waited = Duration::from_millis(now_ms.saturating_sub(datagram.arrived_ms).min(HOLD_MS));
             self.sort(datagram, now.checked_sub(waited).unwrap_or(now))
@@ -164,13 +171,17 @@ impl CoapServer {
             }
             Ok((requester, Request::ParcelPoll(digest))) => Deferred::Poll(requester, digest),
             Ok((requester, Request::Handover(wanted)))
-                if matches!(wanted.bytes, PIECE_BYTES_MAX | SMALL_PIECE_BYTES) =>
+                if matches!(wanted.bytes, PIECE_BYTES_MAX | SMALL_PIECE_BYTES)
+                    // A meter that lacks the time may begin by asking for no bytes.
+                    || (wanted.bytes == 0 && self.prompt_times.next().is_some()) =>
             {
                 self.send_piece(requester, wanted);
                 return None;
             }
             Ok((requester, Request::Handover(wanted))) => Deferred::Piece(requester, wanted),
-            Ok((requester, Request::Time { is_whole: true, joins })) => {
+            Ok((requester, Request::Time { is_whole, joins }))
+                if is_whole || self.prompt_times.next().is_some() =>
+            {
                 self.await_time(at, requester, joins);
                 return None;
             }

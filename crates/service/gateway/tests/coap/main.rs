@@ -175,6 +175,23 @@ fn a_whole_piece_of_a_handover_does_not_wait_behind_junk() {
     assert!(matches!(wire.unwrap().response(), Response::Piece { .. }));
 }
 
+/// A meter that is back from an outage sends nothing until it has the time. Its first requests are not padded.
+#[test]
+fn nor_does_a_short_request_for_the_time_but_only_within_a_share() {
+    let mut wire = None;
+    let _site = Site::with([ACKS; 7], 1_000, |listeners| {
+        let address = listeners.url().unwrap().trim_start_matches("http://").parse().unwrap();
+        let wire = wire.insert(Wire::to(address));
+        wire.request(Request::poll(
+            Credential { counter: 1, ticket: Default::default() },
+            (&report(1)).into(),
+        ));
+        (0..40).for_each(|_| wire.request(Request::handover(Wanted { epoch: 1, offset: 0, bytes: 0 })));
+    });
+    let mut wire = wire.unwrap();
+    assert_eq!((0..=40).position(|_| notice(wire.response()).is_some()), Some(16));
+}
+
 /// A gateway whose uploads are stuck, and a way to it.
 fn congested() -> (Site, Wire) {
     let site = Site::new([Role::Stonewalls; 7]);

@@ -4,6 +4,7 @@ mod buffers;
 mod early;
 mod piece_queue;
 mod sending;
+mod shares;
 mod stamps;
 mod steering;
 

@@ -5,8 +5,10 @@
 //!
 //! When more is to be said than the link carries, what is *urgent* goes first: that which a meter's timer is running for. A meter
 //! that misses it asks again, which needs another answer. One that has been told to wait can wait for its receipt.
+//! Answers to requests for the time and for handovers have [shares](super::shares) of their own.
 
 use super::piece_queue::PieceQueue;
+use super::shares::{Kind, Shares};
 use crate::ingress::{PieceRequest, Public};
 use gridsum_os::udp::{Peer, Sender, Socket};
 use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Response};
@@ -51,8 +53,9 @@ struct Unsent {
     rest: VecDeque<Batch>,
     count: usize,
     bytes: usize,
-    /// These get what the responses leave of it.
+    times: PieceQueue,
     pieces: PieceQueue,
+    shares: Shares,
     /// The latest second in which datagrams arrived, and how many did.
     arrivals: (u64, usize),
     /// The most that have arrived in one second.
@@ -114,10 +117,13 @@ impl PacedSender {
         waiting.arrivals.0 < waiting.busy_until
     }
 
-    /// Queues these without waiting, to be answered when nothing else is to be sent.
+    /// Queues these without waiting. Each is answered as things stand when its turn comes.
     pub fn send_pieces(&self, requests: Vec<PieceRequest<Peer>>) {
         let mut waiting = self.waiting.lock();
-        requests.into_iter().for_each(|request| waiting.pieces.offer(request));
+        for request in requests {
+            let kind = if piece_bytes(&request) > 0 { Kind::Pieces } else { Kind::Times };
+            waiting.requests(kind).offer(request);
+        }
         self.wake(&waiting);
     }
 
@@ -133,8 +139,8 @@ impl PacedSender {
     }
 
     /// Wakes one thread for each [`BURST`] of work that waits.
-    fn wake(&self, Unsent { count, bytes, pieces, .. }: &Unsent) {
-        let (count, bytes) = (count + pieces.len(), bytes + pieces.len() * PIECE_BYTES_MAX);
+    fn wake(&self, Unsent { count, bytes, times, pieces, .. }: &Unsent) {
+        let (count, bytes) = (count + times.len() + pieces.len(), bytes + pieces.len() * PIECE_BYTES_MAX);
         let bursts = time_to_send(count, bytes, DATAGRAMS_PER_MS).as_micros() / BURST.as_micros();
         self.wakers.iter().take(1 + bursts as usize).for_each(|waker| _ = waker.try_send(()));
     }
@@ -164,6 +170,20 @@ impl Unsent {
         (self.count, self.bytes) = (self.count - responses.len(), self.bytes - memory(responses));
     }
 
+    fn requests(&mut self, kind: Kind) -> &mut PieceQueue {
+        if matches!(kind, Kind::Times) { &mut self.times } else { &mut self.pieces }
+    }
+
+    /// At most so many of the oldest urgent responses, or else of the rest.
+    fn take_responses(&mut self, count_max: usize) -> Responses {
+        let oldest = self.urgent.front_mut().map(|(_, batch)| batch).or(self.rest.front_mut());
+        let responses = Vec::from_iter(oldest.into_iter().flatten().take(count_max));
+        self.urgent.pop_front_if(|(_, oldest)| oldest.len() == 0);
+        self.rest.pop_front_if(|oldest| oldest.len() == 0);
+        self.remove(&responses);
+        responses
+    }
+
     /// What each of so many threads may send in a millisecond.
     fn datagrams_per_ms(&self, threads: usize) -> usize {
         DATAGRAMS_PER_MS.max(self.arrivals_max / 1000 / threads)
@@ -175,26 +195,35 @@ fn is_urgent(response: &[u8]) -> bool {
     coap::earlier_responses(response) <= u8::from(response.len() <= NOTE_BYTES_MAX)
 }
 
-/// At most so many of the oldest urgent responses, or else of the rest. If there are none, it is the answers to requests for pieces.
+/// How much of a handover a request wants. A meter that lacks the time may begin by asking for none.
+fn piece_bytes(request: &PieceRequest<Peer>) -> usize {
+    if let Public::Piece(wanted) = request.wanted { wanted.bytes } else { 0 }
+}
+
+/// What a thread is to send next, if it may send so many datagrams in a millisecond. It is no more than that.
 fn next(
     waiting: &Mutex<Unsent>,
-    count_max: usize,
+    per_ms: usize,
     cut: &impl Fn(&[Public]) -> Vec<Response>,
 ) -> Option<Responses> {
     let mut waiting = waiting.lock();
-    let Unsent { urgent, rest, .. } = &mut *waiting;
-    if let Some(oldest) = urgent.front_mut().map(|(_, batch)| batch).or(rest.front_mut()) {
-        let responses = Vec::from_iter(oldest.take(count_max));
-        urgent.pop_front_if(|(_, oldest)| oldest.len() == 0);
-        rest.pop_front_if(|oldest| oldest.len() == 0);
-        waiting.remove(&responses);
+    let Unsent { count, times, pieces, shares, .. } = &mut *waiting;
+    let kind = shares.choose(|kind| match kind {
+        Kind::Times => times.len() > 0,
+        Kind::Responses => *count > 0,
+        Kind::Pieces => pieces.len() > 0,
+    })?;
+    if matches!(kind, Kind::Responses) {
+        let responses = waiting.take_responses(per_ms);
+        waiting.shares.charge(kind, time_of(&responses, per_ms));
         return Some(responses);
     }
-    let requests = Vec::from_iter(std::iter::from_fn(|| waiting.pieces.pop()).take(count_max));
+    let requests = Vec::from_iter(std::iter::from_fn(|| waiting.requests(kind).pop()).take(per_ms));
+    waiting.shares.charge(kind, time_to_send(requests.len(), requests.iter().map(piece_bytes).sum(), per_ms));
     drop(waiting);
     let responses = cut(&Vec::from_iter(requests.iter().map(|it| it.wanted)));
     let answer = |(it, response): (PieceRequest<Peer>, _)| Some((it.from, it.caller.respond(&response)?));
-    (!requests.is_empty()).then(|| requests.into_iter().zip(responses).filter_map(answer).collect())
+    Some(requests.into_iter().zip(responses).filter_map(answer).collect())
 }
 
 /// Sends through one socket, within that socket's share of the link.
@@ -212,13 +241,17 @@ fn run(
         loop {
             let per_ms = waiting.lock().datagrams_per_ms(threads);
             let Some(responses) = next(waiting, per_ms, cut) else { break };
-            let took = time_to_send(responses.len(), responses.iter().map(|it| it.1.len()).sum(), per_ms);
+            let took = time_of(&responses, per_ms);
             responses.into_iter().for_each(|(to, response)| sender.push(to, response));
             sender.flush();
             free_at = free_at.max(Instant::now()) + took;
             std::thread::sleep(free_at.saturating_duration_since(Instant::now() + BURST));
         }
     }
+}
+
+fn time_of(responses: &Responses, datagrams_per_ms: usize) -> Duration {
+    time_to_send(responses.len(), responses.iter().map(|it| it.1.len()).sum(), datagrams_per_ms)
 }
 
 fn time_to_send(datagrams: usize, bytes: usize, datagrams_per_ms: usize) -> Duration {
@@ -237,7 +270,7 @@ mod tests {
     use std::net::SocketAddr;
 
     #[test]
-    fn pieces_get_what_other_answers_leave_of_the_link() {
+    fn a_response_passes_requests_of_a_kind_that_has_just_had_its_turn() {
         let [stranger, meter] = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
         let outbox = PacedSender { waiting: Arc::default(), wakers: Vec::new() };
         let cut = |asked: &[Public]| vec![Response::Piece { total: 0, bytes: Vec::new() }; asked.len()];
@@ -247,6 +280,61 @@ mod tests {
         outbox.send(vec![(meter.into(), vec![0])]);
         assert_eq!([sent(), sent(), sent()], [Some(vec![meter]), Some(vec![stranger]), None]);
         assert_eq!(outbox.waiting.lock().bytes, 0);
+    }
+
+    fn time_request(from: SocketAddr) -> PieceRequest<Peer> {
+        PieceRequest {
+            wanted: Public::Time { is_whole: true, room_bytes: 0 },
+            ..request(from, PIECE_BYTES_MAX)
+        }
+    }
+
+    /// A meter that is back from an outage signs no reading until it has the time, and any handover that it missed.
+    #[test]
+    fn a_returning_meter_is_answered_before_a_backlog_of_receipts() {
+        const RECEIPTS: usize = 2 * DATAGRAMS_PER_MS;
+        let [socket] = &Socket::bind_many("127.0.0.1:0".parse().unwrap(), 1).unwrap()[..] else { panic!() };
+        let meter = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (address, gate) = (meter.local_addr().unwrap(), Arc::new(std::sync::Barrier::new(2)));
+        // The first answer keeps the sender's thread until all else is queued.
+        let (once, held) = (Arc::new(std::sync::Once::new()), gate.clone());
+        let cut = move |asked: &[Public]| {
+            once.call_once(|| _ = [held.wait(), held.wait()]);
+            vec![Response::Times(Vec::new()); asked.len()]
+        };
+        let outbox = PacedSender::start(std::slice::from_ref(socket), cut).unwrap();
+        outbox.send_pieces(vec![time_request(address)]);
+        gate.wait();
+        outbox.send(vec![(address.into(), vec![0]); RECEIPTS]);
+        outbox.send_pieces(vec![
+            time_request(address),
+            request(address, 0),
+            request(address, PIECE_BYTES_MAX),
+        ]);
+        gate.wait();
+        let lengths = Vec::from_iter((0..RECEIPTS + 4).map(|_| meter.recv(&mut [0; 100]).unwrap()));
+        assert_eq!(lengths.iter().rev().position(|it| *it > 1).map(|it| it >= RECEIPTS / 2), Some(true));
+    }
+
+    #[test]
+    fn strangers_get_half_of_the_link_at_most_and_no_kind_of_request_shuts_out_another() {
+        let [receipt, time, piece] = [1, 2, 3].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
+        let outbox = PacedSender { waiting: Arc::default(), wakers: Vec::new() };
+        let cut = |asked: &[Public]| vec![Response::Times(Vec::new()); asked.len()];
+        // Neither a long quiet time nor a long run of one kind earns anything. Receipts come in small batches.
+        outbox.send(vec![(receipt.into(), vec![0]); 100_000]);
+        while next(&outbox.waiting, DATAGRAMS_PER_MS, &cut).is_some() {}
+        (0..4_000).for_each(|_| outbox.send(vec![(receipt.into(), vec![0; 300]); 5]));
+        outbox.send_pieces(
+            (0..6_000).flat_map(|_| [time_request(time), request(piece, PIECE_BYTES_MAX)]).collect(),
+        );
+        let sent = std::iter::from_fn(|| next(&outbox.waiting, DATAGRAMS_PER_MS, &cut)).flatten();
+        let sent = Vec::from_iter(sent.map(|it| it.0.remote).take(7_400));
+        let [receipts, times, pieces] =
+            [receipt, time, piece].map(|to| sent.iter().filter(|it| **it == to).count());
+        // A whole piece takes the link for as long as 2.3 receipts.
+        assert!(receipts.abs_diff(4_000) < 100 && times.abs_diff(3_000) < 100, "{receipts}, {times}");
+        assert!(pieces.abs_diff(430) < 100, "{pieces}");
     }
 
     #[test]
