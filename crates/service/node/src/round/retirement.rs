@@ -4,6 +4,7 @@
 //! meters wait for their receipts, and they are told to come back over half a minute. So the round stays for as long as
 //! many of them still ask. Meters on thin links fetch their receipts over minutes, and without the round each would have to
 //! ask a quorum in place of one relay. So if there are any, it stays while anyone asks, for as long as so many could need.
+//! A round holds its epoch's secrets, so none of this keeps it once that epoch is over.
 
 use crate::recovery::clock::MonotonicMs;
 
@@ -11,7 +12,7 @@ use crate::recovery::clock::MonotonicMs;
 const STAY_MS_MIN: u64 = 10_000;
 /// How long the round stays after a burst of questions. Meters that got no answer ask again within this time.
 const STAY_AFTER_BURST_MS: u64 = 35_000;
-/// The longest stay, so that hacked meters cannot keep a round in memory, or an old epoch's secrets from being erased.
+/// The longest stay, so that hacked meters cannot keep a round in memory.
 const STAY_MS_MAX: u64 = 90_000;
 /// The same if many meters have taken notes.
 const NOTED_STAY_MS_MAX: u64 = 600_000;
@@ -39,7 +40,12 @@ impl RetirementTimer {
         Self { published_ms: now, until_ms: now, questions: 0, noted_lull_ms }
     }
 
-    /// Whether the round has stayed long enough. `questions` is how many it has had since the cutoff, and `noted` how many
+    /// Whether the round has stayed as long as slower peers need.
+    pub fn has_served_peers(&self, now: MonotonicMs) -> bool {
+        now >= self.published_ms + STAY_MS_MIN
+    }
+
+    /// Whether it has stayed long enough for the meters too. `questions` is how many it has had since the cutoff, and `noted` how many
     /// meters have asked it for notes.
     pub fn is_over(&mut self, now: MonotonicMs, questions: u64, noted: u64) -> bool {
         let needed_ms = STAY_MS_MAX.max(self.noted_lull_ms + noted * STAY_PER_NOTE_MS);

@@ -337,18 +337,19 @@ impl<E: Runtime> RoundSupervisor<E> {
             let (arrivals, noted) = admission.map_or((0, 0), |it| (it.late_arrivals(), it.relayed.noted()));
             let timer =
                 || RetirementTimer::new(now, self.membership.committee_at(interval).schedule().cutoff_ms);
-            let has_stayed = services.archive.is_published(interval)
-                && open.retirement.get_or_insert_with(timer).is_over(now, arrivals, noted);
-            // A round of an epoch that has ended goes even if its list is not on disk yet, so that the epoch's secrets
-            // can be erased.
-            let needless =
-                services.archive.is_saved(interval) || is_of_ended_epoch(&self.membership, interval);
+            let timer =
+                services.archive.is_published(interval).then(|| open.retirement.get_or_insert_with(timer));
+            let has_stayed = timer.is_some_and(|timer| match is_of_ended_epoch(&self.membership, interval) {
+                // It goes even if meters still ask or its list is not on disk yet, so that the epoch's secrets can be erased.
+                true => timer.has_served_peers(now),
+                false => timer.is_over(now, arrivals, noted) && services.archive.is_saved(interval),
+            });
             // After an outage, intervals are published far faster than rounds would leave by the timer.
             let Configuration { history, settled, .. } = self.membership.configuration();
             let notice = history.committee_chain().trusted().terms().notice_intervals;
             let is_overtaken = interval.saturating_add(notice) < settled || Some(interval) <= surplus;
             services.is_pruned(interval)
-                || (has_stayed && needless)
+                || has_stayed
                 || (is_overtaken && services.archive.is_saved(interval))
         });
         for (interval, open) in finished.collect::<Vec<_>>() {

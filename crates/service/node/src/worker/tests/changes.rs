@@ -186,6 +186,32 @@ fn a_restart_just_after_an_epochs_last_totals_keeps_its_secrets_for_that_round()
     });
 }
 
+/// Such a meter keeps any other round for minutes.
+#[test]
+fn a_meter_that_has_taken_a_note_does_not_keep_an_epochs_secrets_beyond_ten_seconds() {
+    Runner::default().start(async |context| {
+        let mut rng = StdRng::seed_from_u64(1);
+        let meter = gridsum_meter::MeterSecret::random(&mut rng);
+        let roster = Roster::new([("A", meter.enrolment(1, gridsum_protocol::roster::Class::Household))]);
+        let (roster, mut all) = (roster.unwrap(), rehearsal(1));
+        all.terms.first_roster = roster.digest();
+        let mut it = Scene::start_on(context, all, &roster, |parts| parts).await;
+        let mut next = it.successor();
+        next.terms.first_roster = roster.digest();
+        it.hand_over(&next.sign().unwrap()).await;
+        let last = it.committee.terms().notice_intervals - 1;
+        futures::future::join_all((1..last).map(|interval| it.publish(interval, None))).await;
+        it.wait(it.committee.schedule().cutoff(last) - it.worker.now()).await;
+        it.worker.rounds.get(last).unwrap().admission.relayed.note_wants_note(0);
+        let published = it.worker.now();
+        it.publish(last, None).await;
+        it.wait(published + 9_000 - it.worker.now()).await;
+        assert_eq!(it.worker.membership.oldest_live(), last, "slower peers may still need the round");
+        it.wait(2_000).await;
+        assert_eq!(it.worker.membership.oldest_live(), last + 1);
+    });
+}
+
 /// Whoever sees that the old secrets are gone may rely on it that those who left are shut out.
 #[test]
 fn an_operator_that_has_left_is_no_peer_from_the_moment_at_which_its_epochs_secrets_may_go() {
@@ -408,8 +434,17 @@ impl Scene {
     }
 
     async fn start_with(context: Context, all: Rehearsal, change: impl FnOnce(Parts) -> Parts) -> Self {
+        Self::start_on(context, all, &empty_roster(), change).await
+    }
+
+    async fn start_on(
+        context: Context,
+        all: Rehearsal,
+        roster: &Roster,
+        change: impl FnOnce(Parts) -> Parts,
+    ) -> Self {
         let (committee, signed) = (Arc::new(all.sign().unwrap()), Arc::new(Signed::default()));
-        let seat = Seat::new(Committee::clone(&committee), &empty_roster(), all.operators[0].clone(), 0);
+        let seat = Seat::new(Committee::clone(&committee), roster, all.operators[0].clone(), 0);
         let parts = change(parts(Arc::new(seat.unwrap()).into(), signed.clone()));
         let (worker, grounds, tasks) = Worker::start(context.child("worker"), parts).await.unwrap();
         let inbox = Inbox::new(context.child("inbox"), worker.router.clone());
