@@ -18,6 +18,21 @@ tests:
               summary: "A total is past its deadline. Run `gridsum status`."
               runbook: A total is late
 
+  - name: a node that holds up an interval pages, though an older one has long been stuck
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_overdue_seconds{instance="a"}', values: 90000+60x2}
+      - {series: 'gridsum_held_up_intervals{instance="a"}', values: 0 0 1}
+    alert_rule_test:
+      - {alertname: GridsumHoldingUp, eval_time: 1m}
+      - alertname: GridsumHoldingUp
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "This node may be holding up a total that is past its deadline. /readyz says how far it has got."
+              runbook: A total is late
+
   - name: a stuck interval pages again before it stops all others
     interval: 15m
     input_series:

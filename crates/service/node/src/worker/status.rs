@@ -5,7 +5,7 @@ use crate::Runtime;
 use crate::membership::neighbours;
 use crate::peers::heartbeats::SILENCE_MS;
 use crate::storage::Held;
-use gridsum_aggregator::{Peer, Progress};
+use gridsum_aggregator::{Peer, Phase, Progress};
 use gridsum_protocol::committee_chain::PUBLISHING_MS;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::status::{Dropped, OpenInterval, PeerStatus, Status};
@@ -22,7 +22,7 @@ impl<E: Runtime> Worker<E> {
             worker: self.membership.slice(),
             version: env!("CARGO_PKG_VERSION").into(),
             now_ms: self.now(),
-            trouble: self.readiness().err(),
+            trouble: self.readiness().err().or_else(|| self.delay()),
             dropped: Dropped::default(),
             load: self.services.scheduler.loads.lock().median(),
             certificate_expires_ms: None,
@@ -93,6 +93,42 @@ impl<E: Runtime> Worker<E> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// The intervals that this worker may be holding up, for whatever cause: those past their deadlines, whose totals it lacks.
+    ///
+    /// No worker can be sure that a delay is not its own. But an interval that a quorum have gone on past may stay for good,
+    /// so that counts only while this worker takes no full part in it, or has something left to do there by itself.
+    pub(crate) fn held_up(&self) -> Vec<Interval> {
+        let (membership, configuration) = (&self.membership, self.membership.configuration());
+        let (rounds, sitting_out, now) = (self.progress(), self.sitting_out(), self.now());
+        let awaits_peers = |interval: &Interval| {
+            use Phase::{Deciding, Recovering, Sealed, Settling};
+            !sitting_out.contains(interval)
+                && rounds
+                    .get(interval)
+                    .is_some_and(|it| matches!(it.phase, Recovering | Settling | Sealed | Deciding))
+        };
+        (configuration.settled..configuration.horizon())
+            .take_while(|it| now >= membership.cutoff(*it).saturating_add(PUBLISHING_MS))
+            .filter(|it| {
+                !self.archive().is_published(*it) && !(configuration.stuck.contains(it) && awaits_peers(it))
+            })
+            .filter(|it| membership.place_in(&membership.committee_at(*it)).is_some())
+            .collect()
+    }
+
+    /// What has become of the first of those here.
+    fn delay(&self) -> Option<String> {
+        let interval = *self.held_up().first()?;
+        let here = match self.progress().get(&interval) {
+            _ if self.sitting_out().contains(&interval) => {
+                self.withheld.borrow().reason(interval, &self.services.lives, &self.membership)
+            }
+            Some(round) => format!("its round is in the phase `{}`", round.phase),
+            None => "it has no round for it".into(),
+        };
+        Some(format!("interval {interval} is past its deadline, and {here}; run `gridsum status`"))
     }
 
     /// The totals that this worker has, if `2f` peers claim no others and it has every change that they adopted. A liar

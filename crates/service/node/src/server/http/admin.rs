@@ -65,6 +65,8 @@ impl Snapshot {
         self.gauge("ready", "Whether the worker can save readings.", status.trouble.is_none().into());
         self.gauge("next_interval", "The oldest interval whose totals are missing.", status.next as f64);
         self.gauge("overdue_seconds", "Time since that interval's cutoff, or 0.", overdue_ms as f64 / 1e3);
+        let help = "Intervals past their deadlines that this worker may be holding up.";
+        self.gauge("held_up_intervals", help, node.worker.held_up().len() as f64);
         self.gauge("undecided_intervals", "Intervals that are open and unpublished.", undecided as f64);
         let help = "Unpublished intervals that the worker stays out of, having lost its part in them.";
         self.gauge("sat_out_intervals", help, status.sitting_out.len() as f64);

@@ -49,6 +49,39 @@ fn a_worker_that_restarts_beside_a_stuck_interval_is_ready() {
     });
 }
 
+/// Nothing is wrong that the worker knows a cause for.
+#[test]
+fn a_worker_is_not_ready_from_the_deadline_of_an_interval_until_it_has_the_totals() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        it.wait(it.committee.schedule().cutoff(0) + 59_000 - it.worker.now()).await;
+        assert_eq!(it.trouble().await, None);
+        it.wait(1_000).await;
+        assert!(it.trouble().await.is_some_and(|why| why.contains("interval 0 is past its deadline")));
+        it.publish(0, None).await;
+        assert_eq!(it.trouble().await, None);
+    });
+}
+
+/// Such an interval may stay for good, and those who only wait for peers there must still be upgraded in turn.
+#[test]
+fn beside_a_stuck_interval_only_a_worker_that_takes_no_part_in_it_is_not_ready() {
+    Runner::default().start(async |context| {
+        let record = Participation::default();
+        let mut it = Scene::start(context, record.clone()).await;
+        let beyond = it.overtake().await;
+        it.hear_abstentions(0, &[2, 3]).await;
+        assert_eq!(it.trouble().await, None);
+
+        record.disown_log(0).await.unwrap();
+        let mut it = it.restart(|parts| Parts { participation: record, ..parts }).await;
+        futures::future::join_all((beyond..beyond + 2).map(|interval| it.publish(interval, None))).await;
+        it.wait(1_000).await;
+        assert_eq!(it.worker.sitting_out(), [0]);
+        assert!(it.trouble().await.is_some_and(|why| why.contains("interval 0 is past its deadline")));
+    });
+}
+
 #[test]
 fn an_abstention_counts_once_and_only_for_its_own_signer_and_interval() {
     Runner::default().start(async |context| {
@@ -253,6 +286,22 @@ impl Scene {
 
     async fn hear_abstentions(&mut self, interval: Interval, signers: &[u8]) {
         self.send(AmendmentMessage::Abstentions(self.abstentions(interval, signers))).await;
+    }
+
+    /// What `/readyz` would say, just after a heartbeat from each peer.
+    async fn trouble(&mut self) -> Option<String> {
+        let holdings = Envelope::Archive(ArchiveMessage::Holdings {
+            below: 0,
+            others: Vec::new(),
+            lacks_lists: Vec::new(),
+            now_ms: self.worker.now(),
+            trusted_ms: None,
+            committee: self.committee.fingerprint(),
+            time: None,
+        });
+        self.worker.membership.peer_keys().iter().for_each(|it| self.inbox.deliver(*it, holdings.encode()));
+        self.wait(10).await;
+        self.worker.status().trouble
     }
 
     fn has_abstained(&self) -> bool {
