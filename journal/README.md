@@ -35,6 +35,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Many districts](many-districts.md): sums in pieces, totals in 70 bytes, and one district's own proof. [Countersigning](countersigning.md), so that dead workers stop no totals.
 - [Slices](slices.md): a worker and an audit that hold only one slice of the roster, and the lab at twenty million.
 - [Stalls](stalls.md): totals in pieces, what a liar can do with "lost", and a seal on command.
+- [What an open interval waits for](what-an-interval-waits-for.md), and at which priority.
 - [Breaking up the round](breaking-up-the-round.md): one owner for each piece of state, and how we knew that nothing changed.
 - [The layout of the node](layout-of-the-node.md): a folder for each subject, and where the old paths went.
 - [Owners in the round](owners-in-the-round.md): the synchronizer in parts, one writer for each field, and types for ids.

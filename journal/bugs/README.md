@@ -32,6 +32,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
 - [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
+- [busy-cores-starve-workers](bug-busy-cores-starve-workers.md): on busy cores, further workers never got their totals, and then all totals stopped.
 - [busy-neighbour-delays-totals](bug-busy-neighbour-delays-totals.md): other programs on a node's cores delayed the totals by two minutes.
 - [countersigned-slice-lost](bug-countersigned-slice-lost.md): totals were signed whose list nobody could make.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
@@ -49,6 +50,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [late-ids-miss-the-seal](bug-late-ids-miss-the-seal.md): a dozen readings that only a far operator held were left out.
 - [liar-fills-a-rounds-queue](bug-liar-fills-a-rounds-queue.md): a liar's messages could take gigabytes while a round was held up.
 - [liars-pass-hides-lone-report](bug-liars-pass-hides-lone-report.md): one liar could make a slow holder check its lone report last.
+- [logs-synced-at-low-priority](bug-logs-synced-at-low-priority.md): the threads that sync a round's log could have niceness 15.
 - [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
 - [long-lane-spoils-proposals](bug-long-lane-spoils-proposals.md): in an overlap, one liar's long lane made honest proposals malformed.
 - [misread-lanes](bug-misread-lanes.md): meters with two reports kept a far operator from following the lanes.
@@ -242,8 +244,8 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [former-key-takes-waiting-place](bug-former-key-takes-waiting-place.md): in a stall, a former key's report kept out the report to the announced committee.
 - [full-cell-needs-right-clock](bug-full-cell-needs-right-clock.md): on a full link behind a gateway, a slow clock made a meter late.
 - [full-mesh-needs-late-cutoff](bug-full-mesh-needs-late-cutoff.md): a full mesh loses readings, or has late totals.
-- [gateway-clock-fails-tls](bug-gateway-clock-fails-tls.md): a gateway whose clock is outside the operators' certificates loses every reading.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
+- [gateway-clock-fails-tls](bug-gateway-clock-fails-tls.md): a gateway whose clock is outside the operators' certificates loses every reading.
 - [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
 - [gateway-wait-passes-cutoff](bug-gateway-wait-passes-cutoff.md): a meter obeyed its gateway's wait until after the cutoff.
 - [guess-drops-waiting-report](bug-guess-drops-waiting-report.md): a liar's wrong ticket made nodes drop a report that they had kept on time.
@@ -278,6 +280,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [power-and-backhaul-return-together](bug-power-and-backhaul-return-together.md): meters that booted late in a window flooded their link with requests for the time.
 - [presumed-link-delays-receipts](bug-presumed-link-delays-receipts.md): a presumed link delays receipts.
 - [private-lists-give-no-rejection](bug-private-lists-give-no-rejection.md): with private lists, a change of any row took the late rejection from every meter.
+- [questions-take-first-copies-room](bug-questions-take-first-copies-room.md): requests for the time and for handovers filled the sockets of first copies.
 - [ready-verdict-is-called-busy](bug-ready-verdict-is-called-busy.md): an operator whose verdict was ready told a probe that it was busy.
 - [recanted-tags](bug-recanted-tags.md): two liars made a mesh's meters all send at once.
 - [receipts-starve-on-cells](bug-receipts-starve-on-cells.md): during a handover, half of a full cell's readings had no receipt.
@@ -296,6 +299,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [stall-gives-liar-tags](bug-stall-gives-liar-tags.md): in a stall, a lying relay kept its meter with honest operators' tags.
 - [starved-uploads](bug-starved-uploads.md): an upload that was still unread 3 s after the cutoff was late.
 - [thin-link-turns](bug-thin-link-turns.md): on a thin link, two faulty relays can cost a meter most of its time.
+- [time-answered-last](bug-time-answered-last.md): meters that returned from an outage waited for the time, and never sent.
 - [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.
 - [tokens-by-number-miss-newcomers](bug-tokens-by-number-miss-newcomers.md): by the guide, a new gateway bound newcomers' tokens to the operators that they had replaced.
 - [tokens-guides-unchanged](bug-tokens-guides-unchanged.md): the guides still named a gateway's tokens by number.
@@ -596,17 +600,18 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
 - [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
 - [newest-committee-too-early](bug-newest-committee-too-early.md): a meter with the newest committee file lost its readings until the handover.
+- [note-keeps-old-secrets](bug-note-keeps-old-secrets.md): an old epoch's secrets outlasted their ten seconds.
 - [notice-ignores-quiet-time](bug-notice-ignores-quiet-time.md): the ceremony accepted a notice that a late cutoff left no time to use.
 - [outage-vouches-for-gateway](bug-outage-vouches-for-gateway.md): a meter took a gateway's rival handover just after an outage.
 - [reboot-drops-rotation](bug-reboot-drops-rotation.md): a reboot ended that month's rotation.
 - [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.
 - [restored-card-fails-rotation](bug-restored-card-fails-rotation.md): a restored card failed the rotation for everyone.
-- [rival-handover-takes-meters](bug-rival-handover-takes-meters.md): meters and gateways followed the first handover that verified.
 - [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
+- [rival-handover-takes-meters](bug-rival-handover-takes-meters.md): meters and gateways followed the first handover that verified.
 - [rotation-blames-honest](bug-rotation-blames-honest.md): a liar made a rotation fail, and an honest operator was named.
 - [share-starves-handover](bug-share-starves-handover.md): a gateway whose uploads waited gave no meter a whole handover.
-- [short-notice-fills-mesh](bug-short-notice-fills-mesh.md): a notice too short for a mesh let a handover take the room of readings.
 - [short-notice](bug-short-notice.md): a stall that outlasts a change's notice loses readings.
+- [short-notice-fills-mesh](bug-short-notice-fills-mesh.md): a notice too short for a mesh let a handover take the room of readings.
 - [slow-link-handover](bug-slow-link-handover.md): a slow link stranded a meter at the first rotation.
 - [slow-servers-keep-their-turns](bug-slow-servers-keep-their-turns.md): liars that served true handovers slowly made a meter late that slept through many.
 - [stale-key-voids-handover](bug-stale-key-voids-handover.md): one liar voided every ceremony with an old key.
@@ -991,6 +996,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [marks-spoil-passwords](bug-marks-spoil-passwords.md): a byte order mark spoilt a password, a token or a file for Python.
 - [mirror-holds-port](bug-mirror-holds-port.md): a node of the lab finds its own UDP port taken.
 - [outage-alarm-miscounts](bug-outage-alarm-miscounts.md): the alarm of an outage miscounted.
+- [ready-in-a-stall](bug-ready-in-a-stall.md): a node said `ready` while an interval waited for it.
 - [release-cannot-be-packed](bug-release-cannot-be-packed.md): the lab's completions panicked.
 - [renewal-not-retried](bug-renewal-not-retried.md): a renewed certificate that could not be read was not tried again.
 - [service-variables-stop-node](bug-service-variables-stop-node.md): a Kubernetes Service named gridsum-node stops the node.

@@ -1,6 +1,7 @@
 //! The way in from peers. Each has its own queues and its own budgets, so a flood costs only its sender.
 //!
 //! A peer has a queue for each [`Topic`], so that neither its catching up nor the reports that it relays delay its votes.
+//! Its requests for what it missed wait for the disk, and so are kept apart from its heartbeats and its answers too.
 
 use super::{DropReason, Envelope, Router, TrafficKind};
 use crate::Runtime;
@@ -8,7 +9,8 @@ use crate::worker::bucket::Bucket;
 use bytes::Bytes;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::wire::DecodeError;
-use std::collections::BTreeMap;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -46,16 +48,18 @@ pub struct Inbox<E: Runtime> {
 enum Topic {
     OpenIntervals,
     Relaying,
+    Serving,
     Other,
 }
 
 impl Topic {
     /// Tells the topic from the [`Envelope`]'s variant tag, without decoding the rest: 0 is `Round`, 1 is `Engine`, and
-    /// 4 is `Relay`.
+    /// 4 is `Relay`. Under 2, `Archive`, and 3, `Amendment`, the next tag shows the requests that the router serves.
     fn of(bytes: &[u8]) -> Self {
         match bytes {
             [_version, 0 | 1, ..] => Self::OpenIntervals,
             [_version, 4, ..] => Self::Relaying,
+            [_version, 2, 1 | 3 | 6 | 12, ..] | [_version, 3, 1 | 5, ..] => Self::Serving,
             _ => Self::Other,
         }
     }
@@ -64,7 +68,7 @@ impl Topic {
         match self {
             Self::OpenIntervals => OPEN_BYTES_MAX,
             Self::Relaying => RELAY_BYTES_MAX,
-            Self::Other => OTHER_BYTES_MAX,
+            Self::Serving | Self::Other => OTHER_BYTES_MAX,
         }
     }
 
@@ -81,7 +85,11 @@ impl Topic {
 struct PeerQueue {
     messages: mpsc::Sender<Queued>,
     room: Arc<Semaphore>,
+    requests: WaitingRequests,
 }
+
+/// The requests that wait in a queue. A peer repeats one that is slow to be served, and to serve each repeat would be slower still.
+type WaitingRequests = Arc<Mutex<BTreeSet<Bytes>>>;
 
 type Queued = (Bytes, OwnedSemaphorePermit);
 
@@ -96,14 +104,18 @@ impl<E: Runtime> Inbox<E> {
         let topic = Topic::of(&bytes);
         let queue = self.queues.entry((from, topic)).or_insert_with(|| {
             let (queue, receiver) = PeerQueue::new(topic.bytes_max());
-            let router = self.router.clone();
-            self.context.child("peer").spawn(move |context| drain(context, router, from, topic, receiver));
+            let (router, waiting) = (self.router.clone(), (receiver, queue.requests.clone()));
+            self.context.child("peer").spawn(move |context| drain(context, router, from, topic, waiting));
             queue
         });
         let (metrics, length) = (self.router.metrics(), bytes.len());
-        if !queue.push(bytes) {
+        let queued = match topic {
+            Topic::Serving => queue.push_once(bytes),
+            _ => queue.push(bytes),
+        };
+        if let Err(why) = queued {
             metrics.note_received(TrafficKind::Other, length);
-            metrics.note_drop(DropReason::Overflow);
+            metrics.note_drop(why);
         }
     }
 }
@@ -111,12 +123,20 @@ impl<E: Runtime> Inbox<E> {
 impl PeerQueue {
     fn new(bytes_max: usize) -> (Self, mpsc::Receiver<Queued>) {
         let (messages, receiver) = mpsc::channel(QUEUE_MESSAGES_MAX);
-        (Self { messages, room: Arc::new(Semaphore::new(bytes_max)) }, receiver)
+        (Self { messages, room: Arc::new(Semaphore::new(bytes_max)), requests: Arc::default() }, receiver)
     }
 
-    fn push(&self, bytes: Bytes) -> bool {
+    fn push(&self, bytes: Bytes) -> Result<(), DropReason> {
         let room = self.room.clone().try_acquire_many_owned(bytes.len() as u32);
-        room.is_ok_and(|room| self.messages.try_send((bytes, room)).is_ok())
+        room.ok().and_then(|room| self.messages.try_send((bytes, room)).ok()).ok_or(DropReason::Overflow)
+    }
+
+    fn push_once(&self, request: Bytes) -> Result<(), DropReason> {
+        let mut waiting = self.requests.lock();
+        if waiting.contains(&request) {
+            return Err(DropReason::Unneeded);
+        }
+        self.push(request.clone()).map(|()| _ = waiting.insert(request))
     }
 }
 
@@ -126,10 +146,11 @@ async fn drain<E: Runtime>(
     router: Arc<Router<E>>,
     from: PublicKey,
     topic: Topic,
-    mut queue: mpsc::Receiver<Queued>,
+    (mut queue, requests): (mpsc::Receiver<Queued>, WaitingRequests),
 ) {
     let mut budget = Budget::new(topic);
     while let Some((bytes, _room)) = queue.recv().await {
+        requests.lock().remove(&bytes);
         let envelope = Envelope::decode(&bytes);
         router
             .metrics()
@@ -190,7 +211,7 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::peers::{AmendmentMessage, ArchiveMessage, EngineChannel};
+    use crate::peers::{AmendmentMessage, ArchiveMessage, EngineChannel, PublicFile};
     use gridsum_aggregator::message::Message;
     use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, RelayMessage};
     use gridsum_protocol::Hash;
@@ -198,25 +219,29 @@ mod tests {
 
     #[test]
     fn catching_up_relaying_and_open_intervals_have_a_queue_each() {
-        let envelopes = [
-            Envelope::Round(1, Message::WantProposal(Default::default())),
-            Envelope::Engine(1, EngineChannel::Votes, Bytes::new()),
-            Envelope::Archive(ArchiveMessage::WantTotals { interval: 1, piece: 0 }),
-            Envelope::Amendment(AmendmentMessage::Want(Hash::default())),
-            Envelope::Relay(RelayMessage::Received(1)),
-        ];
-        let topics = envelopes.map(|envelope| Topic::of(&envelope.encode()));
-        assert_eq!(
-            topics,
-            [Topic::OpenIntervals, Topic::OpenIntervals, Topic::Other, Topic::Other, Topic::Relaying]
-        );
+        let (archive, amendment) = (Envelope::Archive, Envelope::Amendment);
+        for (envelope, topic) in [
+            (Envelope::Round(1, Message::WantProposal(Default::default())), Topic::OpenIntervals),
+            (Envelope::Engine(1, EngineChannel::Votes, Bytes::new()), Topic::OpenIntervals),
+            (Envelope::Relay(RelayMessage::Received(1)), Topic::Relaying),
+            (archive(ArchiveMessage::WantTotals { interval: 1, piece: 0 }), Topic::Serving),
+            (archive(ArchiveMessage::WantList { interval: 1, after: 0 }), Topic::Serving),
+            (archive(ArchiveMessage::WantFile(PublicFile::Stubs(1), 0)), Topic::Serving),
+            (archive(ArchiveMessage::WantEvidence(1, Vec::new())), Topic::Serving),
+            (amendment(AmendmentMessage::Want(Hash::default())), Topic::Serving),
+            (amendment(AmendmentMessage::WantOutline(1)), Topic::Serving),
+            (archive(ArchiveMessage::WantTime(1)), Topic::Other),
+            (amendment(AmendmentMessage::Waiting(Box::default())), Topic::Other),
+        ] {
+            assert_eq!(Topic::of(&envelope.encode()), topic, "{envelope:?}");
+        }
     }
 
     #[test]
     fn a_queue_is_bounded_in_bytes_and_in_messages() {
         for (bytes, fit) in [(1 << 20, 8), (1, QUEUE_MESSAGES_MAX)] {
             let (queue, _receiver) = PeerQueue::new(OTHER_BYTES_MAX);
-            assert_eq!((0..5000).take_while(|_| queue.push(vec![0; bytes].into())).count(), fit);
+            assert_eq!((0..5000).take_while(|_| queue.push(vec![0; bytes].into()).is_ok()).count(), fit);
         }
     }
 
@@ -242,7 +267,7 @@ mod tests {
     fn a_peer_that_asks_without_end_gets_only_so_much_time_and_so_many_bytes() {
         let served_in_a_minute = |reply_bytes, is_busy| {
             let (start, mut served) = (SystemTime::UNIX_EPOCH, 0);
-            let (mut budget, mut now) = (Budget::new(Topic::Other), start);
+            let (mut budget, mut now) = (Budget::new(Topic::Serving), start);
             while now < start + Duration::from_secs(60) {
                 now += budget.spend(now, 5000, || 2_000_000).unwrap_or_default();
                 budget.note_reply(now, reply_bytes, is_busy);

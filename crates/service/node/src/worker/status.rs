@@ -111,9 +111,8 @@ impl<E: Runtime> Worker<E> {
         };
         (configuration.settled..configuration.horizon())
             .take_while(|it| now >= membership.cutoff(*it).saturating_add(PUBLISHING_MS))
-            .filter(|it| {
-                !self.archive().is_published(*it) && !(configuration.stuck.contains(it) && awaits_peers(it))
-            })
+            .filter(|it| !self.archive().is_published(*it))
+            .filter(|it| !(configuration.stuck.contains(it) && awaits_peers(it)))
             .filter(|it| membership.place_in(&membership.committee_at(*it)).is_some())
             .collect()
     }

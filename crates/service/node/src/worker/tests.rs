@@ -170,6 +170,33 @@ fn a_run_of_the_most_and_smallest_amendments_is_served_long_before_the_cutoff() 
     });
 }
 
+/// A worker that is behind repeats its requests each second, and serving them may be slower than that.
+#[test]
+fn requests_that_wait_to_be_served_hold_up_no_heartbeat_and_their_repeats_do_not_pile_up() {
+    Runner::default().start(async |context| {
+        let mut peer = Prober::new(context).await;
+        let requests = (0..500).map(|interval| ArchiveMessage::WantList { interval, after: 0 });
+        requests.cycle().take(2_000).for_each(|request| peer.send(Envelope::Archive(request)));
+        peer.send(Envelope::Archive(ArchiveMessage::Holdings {
+            lacks_lists: Vec::new(),
+            below: 0,
+            others: Vec::new(),
+            now_ms: peer.worker.now(),
+            trusted_ms: None,
+            committee: Hash::default(),
+            time: None,
+        }));
+        peer.wait(100).await;
+        let served = |peer: &Prober| peer.worker.metrics().drops(DropReason::Unanswerable);
+        assert!(peer.worker.status().peers[0].up && served(&peer) < 500);
+        peer.wait(60_000).await;
+        assert_eq!(served(&peer), 500);
+        peer.send(Envelope::Archive(ArchiveMessage::WantList { interval: 0, after: 0 }));
+        peer.wait(100).await;
+        assert_eq!(served(&peer), 501, "one that has been served may be asked again");
+    });
+}
+
 /// Checking a long amendment takes a fifth of a second, and the utility can sign one whose last key is unusable.
 #[test]
 fn a_peer_that_was_asked_for_an_amendment_has_only_one_answer_checked() {

@@ -17,9 +17,9 @@ use crate::worker::runtime::Context;
 use anyhow::{Context as _, ensure};
 use gridsum_aggregator::Seat;
 use gridsum_ceremony::KeyFolder;
+use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
-use gridsum_protocol::{Interval, Slice};
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -172,7 +172,7 @@ impl Epochs {
         membership_writer.expect_seats(self.preparer.seats());
         for &term in &needed {
             if !self.seats.contains_key(&term) {
-                outcome = outcome.and(self.seat(membership_writer, worker.membership.slice(), history, term));
+                outcome = outcome.and(self.seat(membership_writer, worker, history, term));
             }
         }
         let retired = &worker.ingress.retired_tickets;
@@ -214,10 +214,13 @@ impl Epochs {
     fn seat(
         &mut self,
         membership_writer: &MembershipWriter,
-        slice: Slice,
+        worker: &Worker<Context>,
         history: &History,
         term: Interval,
     ) -> anyhow::Result<()> {
+        let (slice, is_awaited) =
+            (worker.membership.slice(), worker.membership.last_opened(worker.now()) >= Some(term));
+        let derivers = || if is_awaited { self.derivers.awaited() } else { Ok(self.derivers.clone()) };
         let committee = Committee::clone(history.committee_chain().committee_at(term));
         let (epoch, began) = (committee.terms().epoch, Instant::now());
         let secrets = self.keys.secrets(&committee).with_context(|| format!("cannot serve epoch {epoch}"))?;
@@ -249,7 +252,7 @@ impl Epochs {
             let earlier = self.seats.values().flat_map(|old| old.seat.former.iter().chain([&old.seat]));
             earlier.for_each(|old| _ = pads::carry_over(old, former));
             if !PadCache::of(former).load(&self.data_dir, former) {
-                self.leaving.push(self.derivers.start(PadCache::of(former), former)?);
+                self.leaving.push(derivers()?.start(PadCache::of(former), former)?);
             }
         }
         // The worker gets the seat before its pads are loaded. A round replays its log without pads, so after a restart
@@ -259,7 +262,7 @@ impl Epochs {
         // Until the pads are derived, reports are still verified, only more slowly.
         let derive = || {
             tracing::info!(meters, carried, "deriving the meters' pads");
-            self.derivers.start(cache, &seat)
+            anyhow::Ok(derivers()?.start(cache, &seat)?)
         };
         let deriving = (!is_cached).then(derive).transpose()?;
         let took_ms = began.elapsed().as_millis();

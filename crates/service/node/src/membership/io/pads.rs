@@ -162,6 +162,13 @@ impl PadDerivers {
         Ok(Self { pool, data_dir, writing: Arc::default(), allowance })
     }
 
+    /// The same with threads of the usual priority, for a seat whose intervals wait. A worker can take no report without its
+    /// meter's pads, and the lowest priority would leave them to any other program's mercy.
+    pub fn awaited(&self) -> anyhow::Result<Self> {
+        let threads = self.pool.current_num_threads().try_into()?;
+        Ok(Self { pool: Arc::new(crate::worker::cores::pool("pads", threads, 0)?), ..self.clone() })
+    }
+
     /// Starts a thread that derives every pad that the seat lacks, and writes the cache. The thread's result says
     /// whether the cache was written.
     pub fn start(&self, cache: PadCache, seat: &Arc<Seat>) -> io::Result<JoinHandle<bool>> {
@@ -320,6 +327,17 @@ mod tests {
         release.send(()).expect("the small job waited for the pool");
         assert!(large.join().unwrap());
         assert!(PadCache::of(&few).load(folder.path(), &seats(FEW_METERS as u64)()));
+    }
+
+    #[test]
+    fn nor_do_the_pads_of_a_seat_whose_intervals_wait() {
+        let (folder, seat) = (tempfile::tempdir().unwrap(), Arc::new(seats(FEW_METERS as u64 + 1)()));
+        let derivers = PadDerivers::new(NonZeroUsize::MIN, folder.path().into()).unwrap();
+        let (release, awaited) = (hold_up(&derivers), derivers.awaited().unwrap());
+        assert!(awaited.start(PadCache::of(&seat), &seat).unwrap().join().unwrap());
+        release.send(()).expect("the job waited for the pool");
+        let niceness = || rustix::process::nice(0).unwrap();
+        assert_eq!(awaited.pool.install(niceness), niceness());
     }
 
     /// Whoever has the utility's key can replace a small application several times a second.

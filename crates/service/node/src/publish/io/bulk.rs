@@ -34,12 +34,13 @@ impl BulkWriter {
     pub async fn run(self, context: Context) {
         crate::worker::cores::be_nice(crate::worker::background::NICENESS);
         let shared = self.shared.clone();
-        futures::join!(
+        let all = futures::future::join4(
             self.write(&context),
             super::shelved_stubs::run(&context, &shared),
             super::lost_evidence::run(&context, &shared),
-            super::mender::run(&context, &shared)
+            super::mender::run(&context, &shared),
         );
+        crate::worker::background::with_own_files(all).await;
     }
 
     async fn write(mut self, context: &Context) {
