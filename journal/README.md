@@ -208,6 +208,8 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Hostile answers](hostile-answers.md): why a reader's limit is on the socket, and not on the body.
 - [Flapping](flapping.md): naming meters that keep dropping out.
 - [Tokens that need no restart](reloading-tokens.md), and what half a file does.
+- [Output that never blocks](output-that-never-blocks.md): a stalled log must not stop a node, and last words must come out.
+- [Values that are read once, and success that is not looked at](read-once-and-unchecked-success-in-tools.md): what was checked in the tools and servers.
 - [Inherited settings](inherited-settings.md): one place for an operator's tokens and certificate.
 - [Months](months.md) of rotations and changes, in the check of the promises.
 - [Totals into a control room](the-feed.md): fresh and complete as two streams, Modbus, and a page for 34,000 districts.

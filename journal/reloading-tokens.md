@@ -26,5 +26,5 @@ A reviewer who did not write this would have dropped the rule, since it can hold
 
 A node divides its memory equally among the tokens that may upload, so a new one shrinks the others' shares. A semaphore cannot shrink while it is in use. So each gets a new quota with its old number, requests under way finish on the old one, and its connections are closed gracefully within `idle_s`. For that time a token can hold both shares. A version whose shares do not fit is refused whole.
 
-Each request is judged when it begins. So a revoked token loses its open connections, but a response that has begun is finished. No number is given out twice, and a revoked token's addresses become strangers within ten seconds.
+A revoked token [loses what it has under way](bugs/bug-revoked-token-keeps-stream.md), and [clients follow their own files](bugs/bug-tokens-read-once.md). No number is given out twice, and a revoked token's addresses become strangers within ten seconds.
 A further worker goes by its lead's list, [as before](inherited-settings.md). A change to its own settings edits that list until the lead speaks again, so a token can be revoked while the lead is down.

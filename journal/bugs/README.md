@@ -90,6 +90,10 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
+- [backup-destroys-last-copy](bug-backup-destroys-last-copy.md): a backup of damaged files removed the last sound one.
+- [backup-trusted-by-name](bug-backup-trusted-by-name.md): a backup was trusted by its name, and missed changes.
+- [backup-on-the-bare-mount](bug-backup-on-the-bare-mount.md): `backup --follow` wrote to the node's own disk once its storage was unmounted.
+- [nodes-user-steers-backup](bug-nodes-user-steers-backup.md): the node's user could have root destroy the backup.
 - [adoption-lost](bug-adoption-lost.md): one failed write, and later a blackout, stopped totals for good.
 - [anchor-clock-stalls-reboot](bug-anchor-clock-stalls-reboot.md): a step of an anchor's clock makes a reboot wait.
 - [anchor-key-open-to-group](bug-anchor-key-open-to-group.md): an anchor's key was accepted although its group could open it.
@@ -474,6 +478,10 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
+- [stale-file-passes-beside-swaps](bug-stale-file-passes-beside-swaps.md): a file with a stolen key passed `roster sync` while swaps were planned.
+- [restart-drops-sound-roster](bug-restart-drops-sound-roster.md): `roster sync --follow` lost its last sound file at a restart.
+- [stolen-key-runbook](bug-stolen-key-runbook.md): the runbook for a stolen key enrolled no key.
+- [cut-register-shows-home](bug-cut-register-shows-home.md): a register that was cut at a line's end gave a depot cover again.
 - [announcement-lifts-swap-guard](bug-announcement-lifts-swap-guard.md): after an announcement, `roster sync` let another row end a swap's overlap.
 - [application-stuck-at-liars](bug-application-stuck-at-liars.md): one operator could stop `roster sync` for good.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
@@ -980,6 +988,11 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
+- [token-of-the-same-name](bug-token-of-the-same-name.md): `gridsum token` broke settings that had a client of that name.
+- [stalled-log-stops-node](bug-stalled-log-stops-node.md): a log that nobody read stopped a node.
+- [revoked-token-keeps-stream](bug-revoked-token-keeps-stream.md): a revoked token kept its stream of totals.
+- [secrets-in-errors](bug-secrets-in-errors.md): errors showed a register's password, and files of secrets.
+- [tokens-read-once](bug-tokens-read-once.md): clients went on showing tokens that had been replaced in their files.
 - [added-worker-keeps-old-pads](bug-added-worker-keeps-old-pads.md): a new worker's machine kept the first worker's pads and reports for good.
 - [added-worker-lacks-tokens](bug-added-worker-lacks-tokens.md): a new worker refuses the gateways' uploads.
 - [begun-worker-passes-for-new](bug-begun-worker-passes-for-new.md): a snapshot of one of the lab's running nodes passed for a first start.

@@ -1,6 +1,9 @@
 //! The files with which a client and the operators know each other.
 
+use crate::Trust;
 use anyhow::Context;
+use gridsum_client::Live;
+use gridsum_client::access::Access;
 use gridsum_protocol::Operator;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::PublicKey;
@@ -12,14 +15,35 @@ pub fn read_ca(path: &Path) -> anyhow::Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read the CA file {path:?}"))
 }
 
-/// Each operator's token, if there is a file of them. Errors never quote it.
-///
-/// Numbers are those of the given committee. A token goes with the key, so a successor is never shown it.
-pub fn read_tokens(
-    path: Option<&Path>,
-    committee: &Committee,
-) -> anyhow::Result<BTreeMap<PublicKey, String>> {
-    let Some(path) = path else { return Ok(BTreeMap::new()) };
+/// The same, as the file is from now on.
+pub fn follow_ca(path: Option<&Path>) -> anyhow::Result<Live<Option<Vec<u8>>>> {
+    let read = |path: &Path, _: Option<&_>| {
+        let access = Access { ca_pem: Some(read_ca(path)?), token: None };
+        access.authorities()?;
+        Ok(access.ca_pem)
+    };
+    path.map_or(Ok(Live::default()), |path| Live::follow(path, read))
+}
+
+impl Trust {
+    /// Each operator's token, as the file of them is from now on, if there is one. Errors never quote it.
+    ///
+    /// Numbers are those of the committee file, which is `committee` so far. A token goes with the key, so a successor is
+    /// never shown it. One that a later version lacks stays, since that may be half written.
+    pub fn follow_tokens(&self, path: Option<&Path>, committee: &Committee) -> anyhow::Result<Live<Tokens>> {
+        let Some(path) = path else { return Ok(Live::default()) };
+        let (trust, first) = (self.clone(), committee.clone());
+        Live::follow(path, move |path, old: Option<&Tokens>| {
+            let present = old.filter(|_| trust.committee.is_file()).map(|_| trust.committee()).transpose()?;
+            let new = read_tokens(path, present.as_ref().unwrap_or(&first))?;
+            Ok(old.cloned().into_iter().flatten().chain(new).collect())
+        })
+    }
+}
+
+type Tokens = BTreeMap<PublicKey, String>;
+
+fn read_tokens(path: &Path, committee: &Committee) -> anyhow::Result<Tokens> {
     let form = "each line must be an operator's number or key, `=`, and its token in quotes";
     let member = |number| committee.member(Operator(number)).map(|member| member.key);
     let operator =

@@ -3,17 +3,22 @@
 mod credentials;
 mod log;
 mod manuals;
+mod output;
 mod sending;
+mod stray_password;
 mod trust;
 mod unprinted;
 
-pub use credentials::{read_ca, read_tokens};
+pub use credentials::{follow_ca, read_ca};
 pub use gridsum_client::read_text;
 pub use log::Log;
 pub use manuals::WithManuals;
+pub use output::{Stream, never_wait_for_output};
 pub use sending::{Sending, UtilityCa};
+pub use stray_password::{holds_password, without_password};
 pub use trust::Trust;
 
+use gridsum_protocol::quoted::without_secrets;
 use std::process::ExitCode;
 
 /// The end of each program's `--help`.
@@ -27,7 +32,7 @@ pub fn printable(error: &anyhow::Error) -> String {
     // Some errors quote their cause, so that it is shown where the chain is not.
     let mut causes = Vec::from_iter(error.chain().map(ToString::to_string));
     causes.dedup_by(|cause, effect| effect.ends_with(&format!(": {cause}")));
-    let text = causes.join(": ");
+    let text = without_secrets(&causes.join(": "));
     let line = |line: &str| {
         let mut shown: String = line.chars().take(LINE_CHARS_MAX).collect();
         shown += if shown.len() < line.len() { "..." } else { "" };
@@ -39,8 +44,10 @@ pub fn printable(error: &anyhow::Error) -> String {
 
 /// The exit code of a command, after printing its error if it could not do its work.
 pub fn exit(outcome: anyhow::Result<ExitCode>) -> ExitCode {
-    outcome.unwrap_or_else(|error| {
+    let code = outcome.unwrap_or_else(|error| {
         eprintln!("error: {}", printable(&error));
         ExitCode::from(3)
-    })
+    });
+    output::finish();
+    code
 }

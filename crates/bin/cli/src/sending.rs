@@ -9,13 +9,19 @@ use std::sync::Arc;
 /// The committee, and how to reach it.
 #[derive(clap::Args)]
 pub struct Sending {
+    /// Which committee.
     #[command(flatten)]
-    trust: Trust,
+    pub trust: Trust,
     #[command(flatten)]
     utility_ca: UtilityCa,
 }
 
 impl Sending {
+    /// The file of the utility's authorities, unless there is none or it can be read only once.
+    pub fn utility_ca_file(&self) -> Option<&std::path::Path> {
+        self.utility_ca.utility_ca.as_deref().filter(|path| path.is_file())
+    }
+
     /// Reads the files that the options name. The access is for the utility's servers.
     pub fn load(&self) -> anyhow::Result<(Arc<Committee>, Access)> {
         Ok((Arc::new(self.trust.committee()?), self.utility_ca.access()?))

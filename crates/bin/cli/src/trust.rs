@@ -6,11 +6,11 @@ use gridsum_protocol::committee::Committee;
 use std::path::PathBuf;
 
 /// The options that say which committee to trust.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Trust {
     /// The committee file. Its keys hide readings and verify every answer, so get it from a source that you trust
     #[arg(long, value_name = "FILE", env = "GRIDSUM_COMMITTEE")]
-    committee: PathBuf,
+    pub(crate) committee: PathBuf,
     /// Accept a committee that gridsum-lab made, although anyone can open its readings and forge its totals
     #[arg(long, env = "GRIDSUM_ALLOW_LAB_KEYS", value_parser = BoolishValueParser::new())]
     allow_lab_keys: bool,

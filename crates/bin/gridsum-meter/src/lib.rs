@@ -106,7 +106,7 @@ struct Reporting {
     #[command(flatten)]
     sending: Sending,
     /// Send through this gateway (https://, http:// or coap://); may be repeated. They are tried in order, and then the operators themselves
-    #[arg(long, value_name = "URL", env = "GRIDSUM_GATEWAYS", value_delimiter = ',')]
+    #[arg(long, value_name = "URL", env = "GRIDSUM_GATEWAYS", hide_env_values = true, value_delimiter = ',')]
     gateway: Vec<String>,
     /// Never go straight to the operators
     #[arg(long, requires = "gateway")]
@@ -176,11 +176,14 @@ impl Reporting {
                 "meter": meter.to_string(), "interval": interval, "report_id": report,
                 "outcome": outcome, "detail": meaning, "receipt": receipt,
             });
-            println!("{line}");
+            gridsum_cli::println!("{line}");
         } else {
             let keepsake =
                 receipt.map_or("It stays in the outbox.".into(), |path| format!("Receipt: {path}"));
-            println!("meter {}, interval {interval}: {outcome} ({meaning}). {keepsake}", Label(*meter));
+            gridsum_cli::println!(
+                "meter {}, interval {interval}: {outcome} ({meaning}). {keepsake}",
+                Label(*meter)
+            );
         }
         code
     }

@@ -12,5 +12,6 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    gridsum_cli::exit(Cli::parse().command.run::<Cli>(gridsum_meter_cli::Command::run))
+    let cli = Cli::try_parse().unwrap_or_else(|error| gridsum_cli::without_password(error).exit());
+    gridsum_cli::exit(cli.command.run::<Cli>(gridsum_meter_cli::Command::run))
 }

@@ -54,7 +54,7 @@ pub struct Args {
     #[arg(long, env = "GRIDSUM_BILLING")]
     billing: bool,
     /// The utility's office (https://, http:// or coap://), to send statements straight to. It implies --billing
-    #[arg(long, value_name = "URL", env = "GRIDSUM_OFFICE")]
+    #[arg(long, value_name = "URL", env = "GRIDSUM_OFFICE", hide_env_values = true)]
     office: Option<String>,
     /// Use no network, and let a head-end that polls the meter carry everything. It reaches the mailboxes at a Unix socket that is made here
     #[arg(long, value_name = "SOCKET", conflicts_with_all = ["gateway", "office", "link_kbit_s", "transport"])]

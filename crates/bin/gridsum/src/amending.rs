@@ -1,6 +1,7 @@
 //! What the commands that change the roster or the committee have in common: seeing a change adopted.
 
 use crate::remote::Connection;
+use gridsum_cli::eprintln;
 use gridsum_client::reader::Reader;
 use gridsum_protocol::amendment::Overlap;
 use gridsum_protocol::history::{Adoption, History};

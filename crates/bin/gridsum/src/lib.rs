@@ -21,4 +21,3 @@ mod zone;
 
 pub use allocator::tune_allocator;
 pub use commands::Command;
-pub use stray_password::without_password;

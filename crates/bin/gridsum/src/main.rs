@@ -20,6 +20,6 @@ struct Cli {
 
 fn main() -> ExitCode {
     gridsum::tune_allocator();
-    let cli = Cli::try_parse().unwrap_or_else(|error| gridsum::without_password(error).exit());
+    let cli = Cli::try_parse().unwrap_or_else(|error| gridsum_cli::without_password(error).exit());
     gridsum_cli::exit(cli.command.run::<Cli>(gridsum::Command::run))
 }

@@ -1,41 +1,9 @@
-//! Keeps a database's password out of the errors about a command line.
+//! Keeps a database's password from being taken for a file's name.
 
-use clap::error::{ContextKind, ErrorKind};
 use std::path::PathBuf;
-
-/// Replaces an error whose offending argument may be a password, or hold one.
-pub fn without_password(error: clap::Error) -> clap::Error {
-    let [name, value, command] =
-        [ContextKind::InvalidArg, ContextKind::InvalidValue, ContextKind::InvalidSubcommand]
-            .map(|kind| error.get(kind).map(ToString::to_string).unwrap_or_default());
-    let unexpected = || "an argument is unexpected".to_owned();
-    let (given, what) = match error.kind() {
-        ErrorKind::UnknownArgument => (&name, unexpected()),
-        ErrorKind::InvalidSubcommand => (&command, unexpected()),
-        _ if value.is_empty() => return error,
-        _ => (&value, format!("the value for '{name}' is invalid")),
-    };
-    if holds_password(given) || (!name.starts_with("--") && may_be_split()) {
-        let advice = "and is not shown, since it may be a password. \
-                      Give a database as --database, in quotes, or try --help";
-        return clap::Error::raw(error.kind(), format!("{what}, {advice}\n"));
-    }
-    error
-}
 
 /// Takes a file's name that follows no option, since later errors repeat that.
 pub(crate) fn file_name(path: PathBuf) -> Result<PathBuf, &'static str> {
-    if holds_password(&path.to_string_lossy()) && !path.exists() { Err("it is no file") } else { Ok(path) }
-}
-
-fn holds_password(text: &str) -> bool {
-    let is_before =
-        |word, mark| text.rsplit_once(mark).is_some_and(|(it, _)| it.to_lowercase().contains(word));
-    is_before(":", '@') || is_before("password", '=')
-}
-
-/// A connection string that the shell has split leaves its password as an argument of its own.
-fn may_be_split() -> bool {
-    let arguments = std::env::args_os().map(|it| it.to_string_lossy().into_owned());
-    arguments.skip_while(|it| !it.starts_with("--database")).any(|it| it.contains(['=', ':']))
+    let is_password = gridsum_cli::holds_password(&path.to_string_lossy()) && !path.exists();
+    if is_password { Err("it is no file") } else { Ok(path) }
 }

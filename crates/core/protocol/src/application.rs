@@ -134,6 +134,8 @@ pub enum Objection {
     Renaming,
     /// The row makes an industrial meter a household's, under the same key.
     LowerClass,
+    /// The row brings back a key that was ended with no overlap, as a stolen one is.
+    RevokedKey,
 }
 
 impl Objection {
@@ -166,6 +168,7 @@ impl std::fmt::Display for Objection {
             Self::LowerClass => {
                 "a lower class under the same key needs approval, as it may silence the meter"
             }
+            Self::RevokedKey => "THIS KEY WAS ENDED AT ONCE, AS A STOLEN ONE IS",
             Self::Renaming => "A DISTRICT IS RENAMED ONLY WHOLE, ONCE THE REGISTER GIVES BOTH NAMES",
         })
     }

@@ -41,8 +41,9 @@ pub mod uplink;
 pub mod uploader;
 
 pub use follower::HandoverFollower;
+pub use gridsum_connect::live::Live;
 pub use gridsum_connect::{access, dial};
 pub use gridsum_os::clock::wall_ms as now_ms;
 pub use link::{LinkError, Traffic};
-pub use text::read_text;
+pub use text::{follow_secret, read_text};
 pub use uploader::{Delivery, SendOptions, SignedTimes, UploadTags, Uploader, UploaderConfig};

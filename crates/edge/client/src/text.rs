@@ -8,6 +8,16 @@ pub fn read_text(path: &Path) -> io::Result<String> {
     decode(&std::fs::read(path)?).ok_or_else(|| io::Error::other("it is neither UTF-8 nor UTF-16"))
 }
 
+/// The token or the password in a file, as that is from now on. `trim` takes off what is no part of it.
+pub fn follow_secret(path: &Path, trim: fn(&str) -> &str) -> io::Result<crate::Live<String>> {
+    let read = move |path: &Path, old: Option<&String>| match trim(&read_text(path)?) {
+        "" if old.is_some() => Err(io::Error::other("it is empty")),
+        secret => Ok(secret.to_owned()),
+    };
+    crate::Live::follow(path, read)
+        .map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))
+}
+
 fn decode(bytes: &[u8]) -> Option<String> {
     let utf16 = |bytes: &[u8], unit: fn([u8; 2]) -> u16| {
         let (pairs, []) = bytes.as_chunks() else { return None };

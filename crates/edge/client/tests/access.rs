@@ -60,10 +60,31 @@ async fn each_operator_is_shown_only_its_own_token() {
     let access = Access { ca_pem: Some(ca_pem), token: Some("common".into()) };
     let reader = Reader::new(committee.clone(), &access)
         .unwrap()
-        .with_tokens(&[(committee.terms().members[1].key, "own".into())].into())
+        .with_tokens(
+            std::collections::BTreeMap::from([(committee.terms().members[1].key, "own".into())]).into(),
+        )
         .unwrap();
     assert_eq!(ask(&reader, 1).await, Failure::Refused(401, "Bearer common".into()));
     assert_eq!(ask(&reader, 2).await, Failure::Refused(401, "Bearer own".into()));
+}
+
+#[tokio::test]
+async fn a_reader_shows_the_token_that_its_file_has_now() {
+    let ((committee, ca_pem), file) = (echoing_committee().await, tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, "old\n").unwrap();
+    let key = committee.terms().members[0].key;
+    let tokens =
+        gridsum_client::follow_secret(file.path(), str::trim).unwrap().map(move |it| [(key, it)].into());
+    let reader = Reader::new(committee, &Access { ca_pem: Some(ca_pem), token: None }).unwrap();
+    let reader = reader.with_tokens(tokens).unwrap();
+    assert_eq!(ask(&reader, 1).await, Failure::Refused(401, "Bearer old".into()));
+    std::fs::write(&file, "new\n").unwrap();
+    let shown = async {
+        while ask(&reader, 1).await != Failure::Refused(401, "Bearer new".into()) {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), shown).await.unwrap();
 }
 
 #[tokio::test]

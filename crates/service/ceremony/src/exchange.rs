@@ -199,9 +199,10 @@ pub fn encode(content: &impl Serialize) -> anyhow::Result<Vec<u8>> {
 
 /// Reads what [`encode`] wrote. An error may quote the bytes, so do not show one about a stranger's.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
-    let Versioned::<toml::Table> { version, content } = toml::from_slice(bytes)?;
+    let malformed = |error| anyhow::Error::msg(gridsum_protocol::quoted::toml_error(error, bytes));
+    let Versioned::<toml::Table> { version, content } = toml::from_slice(bytes).map_err(malformed)?;
     ensure!(version == wire::VERSION, wire::DecodeError::Version(version));
-    Ok(content.try_into()?)
+    content.try_into().map_err(malformed)
 }
 
 fn read<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {

@@ -30,7 +30,7 @@ pub use mesh::Mesh;
 pub use parcel_file::{Claim, ParcelFile};
 pub use runtime::runtime;
 pub use serve::serve;
-pub use uploaders::{ReadConfig, Uploaders};
+pub use uploaders::Uploaders;
 
 use std::time::Duration;
 

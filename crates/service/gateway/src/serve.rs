@@ -54,7 +54,7 @@ pub async fn serve(
         () = watch_operators(uploaders) => {}
         () = keep_parcels => {}
         () = watch_epochs(uploaders) => {}
-        () = watch_certificate_clock(uploaders) => {}
+        () = watch_certificates(uploaders) => {}
         () = gateway.billing.run(|| gateway.status().congested) => {}
     }
     for uploader in uploaders.all() {
@@ -93,10 +93,11 @@ async fn watch_operators(uploaders: &Uploaders) {
     }
 }
 
-/// A clock that is outside the dates of the operators' certificates would reach none of them, even to be corrected.
-async fn watch_certificate_clock(uploaders: &Uploaders) {
+/// Takes up new authorities. And a clock that is outside the dates of the operators' certificates would reach none of them, even to be corrected.
+async fn watch_certificates(uploaders: &Uploaders) {
     loop {
         sleep(Duration::from_secs(1)).await;
+        uploaders.take_new_authorities();
         if uploaders.correct_certificate_clock().await {
             tracing::warn!(
                 "certificates are checked by the operators' time from now on, not by this machine's clock"

@@ -1,11 +1,12 @@
 //! Keeps one uploader for each epoch's committee.
 
 use crate::HandoverFile;
-use gridsum_client::{HandoverFollower, Uploader, UploaderConfig, now_ms};
+use gridsum_client::access::authorities_in;
+use gridsum_client::{HandoverFollower, Live, Uploader, UploaderConfig, now_ms};
 use gridsum_protocol::UnixMs;
-use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee::{Committee, authority_hash};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,14 +14,11 @@ use std::time::{Duration, Instant};
 /// parcel.
 const FAILURE_STANDS: Duration = Duration::from_secs(1);
 
-/// Reads an uploader's settings, with the tokens and authorities as their files now are, or says why it cannot.
-pub type ReadConfig = Box<dyn Fn() -> Result<UploaderConfig, String> + Send + Sync>;
-
 /// The uploader to each committee.
 pub struct Uploaders {
     pub(crate) follower: HandoverFollower,
     handover_file: Option<Mutex<HandoverFile>>,
-    read: ReadConfig,
+    config: Live<UploaderConfig>,
     /// The uploaders that have been made, by epoch. One that is no longer used holds no connections.
     made: Mutex<BTreeMap<u32, Creation>>,
 }
@@ -39,20 +37,18 @@ impl Made {
         Ok(Self { uploader, config })
     }
 
-    /// Whether some requests fail, and the other operators would be reached as before. A file may be half written.
-    fn can_only_gain_by(&self, new: &UploaderConfig) -> bool {
-        let (committee, troubles) = (self.uploader.committee(), self.uploader.troubles());
-        let authorities = |it: &UploaderConfig| {
-            String::from_utf8_lossy(it.access.ca_pem.as_deref().unwrap_or_default()).into_owned()
+    /// Whether these settings have every authority that it trusts, and another that a card names. A file may be half written.
+    fn gains_by(&self, new: &UploaderConfig) -> bool {
+        let members = &self.uploader.committee().terms().members;
+        let named = |config: &UploaderConfig| {
+            let all = authorities_in(config.access.ca_pem.as_deref().unwrap_or_default());
+            let all = all.iter().map(|it| authority_hash(it));
+            BTreeSet::from_iter(all.filter(|it| members.iter().any(|member| member.authority == Some(*it))))
         };
-        let keeps_authorities = authorities(new).contains(&authorities(&self.config));
-        let mut members = committee.threshold().operators().zip(&committee.terms().members);
-        !troubles.is_empty()
-            && members.all(|(operator, member)| {
-                troubles.iter().any(|(failing, _)| *failing == operator)
-                    || (keeps_authorities
-                        && new.tokens.get(&member.key) == self.config.tokens.get(&member.key))
-            })
+        new.access.ca_pem != self.config.access.ca_pem && {
+            let (old, new) = (named(&self.config), named(new));
+            new.is_superset(&old) && new != old
+        }
     }
 }
 
@@ -61,9 +57,13 @@ fn uploader_of((_, result): &Creation) -> Result<Uploader, String> {
 }
 
 impl Uploaders {
-    /// `read` is called when an epoch is first needed, and whenever the operators are asked for handovers.
-    pub fn new(follower: HandoverFollower, handover_file: Option<HandoverFile>, read: ReadConfig) -> Self {
-        Self { follower, handover_file: handover_file.map(Mutex::new), read, made: Mutex::default() }
+    /// Changes to the settings' tokens and authorities are taken up.
+    pub fn new(
+        follower: HandoverFollower,
+        handover_file: Option<HandoverFile>,
+        config: Live<UploaderConfig>,
+    ) -> Self {
+        Self { follower, handover_file: handover_file.map(Mutex::new), config, made: Mutex::default() }
     }
 
     /// Asks the operators for handovers, and keeps them. A write that fails is tried again the next time.
@@ -80,18 +80,15 @@ impl Uploaders {
         if let Some(Err(error)) = self.handover_file.as_ref().map(|file| file.lock().keep(&committee_chain)) {
             tracing::error!(%error, "cannot write the file given as --handovers");
         }
-        self.take_new_credentials();
         self.ask_time();
     }
 
-    /// Makes uploaders again if the tokens or authorities have changed. The one that is in use must stand to gain by it.
-    fn take_new_credentials(&self) {
-        let (Ok(config), epoch) = ((self.read)(), self.committee_in_charge().terms().epoch) else { return };
+    /// Makes an uploader again if it lacked an authority that has come.
+    pub(crate) fn take_new_authorities(&self) {
+        let (config, epoch) = (self.config.get(), self.committee_in_charge().terms().epoch);
         for made in self.made.lock().range_mut(epoch..).filter_map(|(_, (_, it))| it.as_mut().ok()) {
-            let Made { uploader, config: old } = &*made;
-            if (&old.tokens, &old.access.ca_pem) != (&config.tokens, &config.access.ca_pem)
-                && (uploader.committee().terms().epoch > epoch || made.can_only_gain_by(&config))
-                && let Ok(new) = Made::new(uploader.committee(), config.clone())
+            if made.gains_by(&config)
+                && let Ok(new) = Made::new(made.uploader.committee(), config.clone())
             {
                 // Their meters are told to send the old one's parcels again.
                 std::mem::replace(made, new).uploader.retire();
@@ -139,7 +136,7 @@ impl Uploaders {
         let stands = |(when, result): &&Creation| result.is_ok() || when.elapsed() < FAILURE_STANDS;
         if made.get(&epoch).filter(stands).is_none() {
             committee.prepare_keys();
-            let result = (self.read)().and_then(|config| Made::new(committee, config));
+            let result = Made::new(committee, self.config.get());
             made.insert(epoch, (Instant::now(), result.inspect_err(|error| tracing::error!("{error}"))));
         }
         uploader_of(&made[&epoch])

@@ -297,3 +297,18 @@ async fn a_token_with_many_busy_connections_gets_only_a_few_turns_ahead_of_anoth
 async fn a_burst_of_requests_is_handled_as_it_is_read_and_does_not_pile_up() {
     assert_eq!(read_ahead_and_refused(100, 400).await.1, 0);
 }
+
+#[tokio::test]
+async fn an_upload_that_has_begun_is_not_taken_once_its_token_is_revoked() {
+    let it = Running::start();
+    let begun = [it.begin("north", 1).await, it.begin("south", 1).await, it.begin("utility", 1).await];
+    it.until(|it| it.handled.load(Relaxed) == 3).await;
+    let south = ("south".to_owned(), Client { token_sha256: TokenHash::of(b"south"), may_upload: true });
+    it.tokens.replace(&[south].into(), String::new()).unwrap();
+    for (mut socket, is_taken) in begun.into_iter().zip([false, true, true]) {
+        let mut line = [0; 12];
+        let _ = socket.write_all(&[0]).await;
+        let _ = socket.read_exact(&mut line).await;
+        assert_eq!(line == *b"HTTP/1.1 200", is_taken);
+    }
+}

@@ -19,6 +19,7 @@ mod disowned;
 mod register;
 mod renaming;
 mod review;
+mod revoked;
 pub mod roster_csv;
 mod row;
 mod snapshot;

@@ -11,7 +11,7 @@ use gridsum_protocol::label::Label;
 use gridsum_protocol::quoted::Quoted;
 use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, DISTRICTS_MAX, Enrolment};
 use gridsum_sheet::{composed, is_no_value};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
@@ -157,6 +157,19 @@ impl Register {
         self.disowns(Some(district), row)
             || (first.any(|name| sizes.contains_key(&**name))
                 && matches!(self.entry(row.meter), Some(Entry::Installed(..))))
+    }
+
+    /// The same, but that these meters, which an earlier reading disowned, are removed unless a whole line speaks of them. A
+    /// file that was cut short must acquit none. Returns nothing if that changes nothing.
+    pub fn still_disowning(&self, disowned: impl Iterator<Item = MeterId>) -> Option<Self> {
+        let is_silent = |meter: &MeterId| self.entry(*meter).is_none_or(|it| *it == Entry::Incomplete);
+        let silent = Some(BTreeSet::from_iter(disowned.filter(is_silent))).filter(|it| !it.is_empty())?;
+        let mut register = self.clone();
+        register.entries.retain(|(meter, _)| !silent.contains(meter));
+        register.entries.reserve_exact(silent.len());
+        register.entries.extend(silent.into_iter().map(|meter| (meter, Entry::Removed)));
+        register.entries.sort_unstable_by_key(|(meter, _)| *meter);
+        Some(register)
     }
 
     /// The two names of each district that has them.

@@ -79,11 +79,32 @@ pub enum Miss {
     Early(Interval),
     /// The first of these lines has no date, and may have been written since the second was adopted. Either may be meant.
     Contradicted(u64, u64),
+    /// The line has a key that has been replaced or removed, and is left out.
+    FormerKey,
 }
 
 impl<'a> Plan<'a> {
     /// `registry` is what the situation's changes make of its first roster.
+    ///
+    /// A file that is older than the roster is refused, since it would bring back a key that may have been stolen.
     pub fn new(wanted: &'a WantedRoster, registry: &Registry, at: &Situation) -> anyhow::Result<Self> {
+        let plan = Self::around_former_keys(wanted, registry, at)?;
+        if let Some((meter, _)) = plan.doubts.iter().find(|(_, miss)| *miss == Miss::FormerKey) {
+            bail!(
+                "it gives meter {} a key that has been replaced or removed, so it may be older than the roster. Export \
+                 it again. If that key is to come back, enrol it with `gridsum roster change`",
+                Label(*meter)
+            );
+        }
+        Ok(plan)
+    }
+
+    /// The same for a file that was sound once. A key that has been replaced since then costs no other line its turn.
+    pub fn around_former_keys(
+        wanted: &'a WantedRoster,
+        registry: &Registry,
+        at: &Situation,
+    ) -> anyhow::Result<Self> {
         let by_meter = wanted.lines().par_chunk_by(|a, b| a.meter == b.meter);
         let unmet: Vec<_> = by_meter
             .filter(|lines| lines.iter().any(|it| it.from > Some(at.now) || !it.row().is_met(registry)))
@@ -129,7 +150,11 @@ impl<'a> Plan<'a> {
         let at_once = BTreeMap::from_iter(at.at_once.iter().filter_map(still_wanted));
         rows.retain(|(_, row)| !at_once.contains_key(&row.meter()));
         restored.retain(|meter, _| !at_once.contains_key(meter));
-        plan.due.extend(at_once.into_values());
+        let urgent = at_once.values().map(|row| (Need::Undated, *row));
+        let stale = at.with_former_keys(rows.iter().copied().chain(urgent), registry, &past);
+        rows.retain(|(_, row)| !stale.contains(&row.meter()));
+        plan.due.extend(at_once.into_values().filter(|row| !stale.contains(&row.meter())));
+        plan.doubts.extend(stale.into_iter().map(|meter| (meter, Miss::FormerKey)));
 
         let earliest = Situation { now: at.now.max(at.no_change_before), ..*at };
         let turns = turns::allot(&rows.iter().map(|(need, _)| *need).collect(), &earliest);
@@ -152,7 +177,6 @@ impl<'a> Plan<'a> {
         plan.is_timed |= !plan.deferred.is_empty();
         plan.dated.sort_by_key(|(date, _)| *date);
         plan.foreseen = plan.dated.partition_point(|(date, _)| *date <= at.now.saturating_add(at.foresight));
-        plan.refuse_former_keys(registry, at, &past)?;
         plan.due.extend(restored.into_values());
         Ok(plan)
     }
@@ -177,43 +201,40 @@ impl<'a> Plan<'a> {
         };
         self.doubts.iter().copied().chain(self.turns.iter().filter_map(late)).collect()
     }
-
-    /// A file that is older than the roster would bring back a key that may have been replaced for being stolen.
-    ///
-    /// But a swap that was undone, because its visit was put off, may be made again for a date after that.
-    fn refuse_former_keys(
-        &self,
-        registry: &Registry,
-        at: &Situation,
-        past: &HashMap<MeterId, Past>,
-    ) -> anyhow::Result<()> {
-        let new_key = |row: &RowChange| {
-            let RowChange::Enrol(_, new) = row else { return None };
-            let old = registry.find(new.meter)?.row.map(|old| old.signing_key);
-            (old != Some(new.signing_key)).then_some((new.meter, new.signing_key))
-        };
-        let rows = self.due.iter().chain(self.dated.iter().map(|(_, row)| row));
-        let mut new: HashMap<_, _> = rows.filter_map(new_key).collect();
-        for (meter, date, _) in &self.turns {
-            let Past { undone_key, key_since, .. } = &past[meter];
-            if new.get(meter) == undone_key.as_ref() && date.saturating_add(at.notice) > *key_since {
-                new.remove(meter);
-            }
-        }
-        if !new.is_empty()
-            && let Some((meter, _)) = at.ever_enrolled().find(|(meter, key)| new.get(meter) == Some(key))
-        {
-            bail!(
-                "it gives meter {} a key that has been replaced or removed, so it may be older than the roster. Export \
-                 it again. If that key is to come back, enrol it with `gridsum roster change`",
-                Label(meter)
-            );
-        }
-        Ok(())
-    }
 }
 
 impl Situation<'_> {
+    /// The meters to which these rows give a key that they have had before.
+    ///
+    /// But a swap that was undone, because its visit was put off, may be made again for a date after that.
+    fn with_former_keys<'a>(
+        &self,
+        rows: impl Iterator<Item = (Need, RowChange<'a>)>,
+        registry: &Registry,
+        past: &HashMap<MeterId, Past>,
+    ) -> BTreeSet<MeterId> {
+        let new_key = |(need, row)| {
+            let RowChange::Enrol(_, new) = row else { return None };
+            let old = registry.find(new.meter)?.row.map(|old| old.signing_key);
+            let is_made_again = match need {
+                Need::Undated => false,
+                Need::Swap(date) | Need::Addition(date) | Need::Other(date) => {
+                    let Past { undone_key, key_since, .. } = &past[&new.meter];
+                    *undone_key == Some(new.signing_key) && date.saturating_add(self.notice) > *key_since
+                }
+            };
+            (old != Some(new.signing_key) && !is_made_again).then_some((new.meter, new.signing_key))
+        };
+        let new: HashMap<_, _> = rows.filter_map(new_key).collect();
+        if new.is_empty() {
+            return BTreeSet::new();
+        }
+        self.ever_enrolled()
+            .filter(|(meter, key)| new.get(meter) == Some(key))
+            .map(|(meter, _)| meter)
+            .collect()
+    }
+
     /// How many intervals before its date a swap's overlap is to begin.
     pub(crate) fn swap_lead(&self) -> u64 {
         (self.notice / 3).max(self.faults + 1).min(self.notice)

@@ -60,6 +60,29 @@ fn nodes_open_no_total_of_one_home_and_meters_in_a_depot_even_after_a_restart_wi
     assert!(one_home.is_barred(), "{one_home:?}");
 }
 
+#[test]
+fn a_register_that_is_cut_at_a_lines_end_acquits_no_meter_and_a_whole_line_does() {
+    let rows = |meters: std::ops::Range<u64>| String::from_iter(meters.map(|it| row(it, "Harbour", it)));
+    let mut it = Deployment::found(&FOUR, rows(1..151), "--interval 2s --cutoff 2s --notice 6");
+    let gone = String::from_iter((1..=49).map(|meter| format!("{meter},,,,,removed\n")));
+    FOUR.iter().for_each(|&operator| it.set(operator, "register = '../register.csv'"));
+    // The last figure is of the meters that a register lacks, and shows that this one has been read.
+    for (register, disowned, lacking) in
+        [(rows(50..151) + &gone, 49, 0), (rows(50..140), 49, 11), (rows(1..149), 0, 2)]
+    {
+        it.write("register.csv", register);
+        start(&mut it);
+        eventually("the check", || {
+            let figures = |operator| {
+                ["disowned", "unregistered"].map(|of| metric(&it, operator, &format!("gridsum_meters_{of}")))
+            };
+            FOUR.iter().all(|&operator| figures(operator) == [disowned, lacking])
+        });
+        assert_eq!(statement_of(&it, 1..=50).is_barred(), disowned > 0);
+        FOUR.iter().for_each(|&operator| it.kill_node((operator, 0)));
+    }
+}
+
 /// Its lane for an interval before the removal may begin only now, and beside liars its count then decides.
 #[test]
 fn a_node_that_was_down_while_a_removal_took_effect_keeps_its_counts_for_the_intervals_before() {

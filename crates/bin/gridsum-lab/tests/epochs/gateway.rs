@@ -94,3 +94,25 @@ fn a_gateway_keeps_the_tokens_that_came_through_a_pipe_across_a_handover() {
     eventually("the new epoch", || now_ms() >= committee.schedule().opening(interval));
     eventually("a receipt", || gateway.gives_a_receipt(&committee, interval));
 }
+
+#[test]
+fn a_gateway_takes_each_operators_new_token_while_the_others_still_take_the_old() {
+    let mut it = Deployment::start();
+    let hash = gridsum_http::TokenHash::of(b"new");
+    for operator in 1..=4 {
+        it.set(operator, &format!("access.clients.new = {{ token_sha256 = '{hash}', may_upload = true }}"));
+    }
+    give_tokens(&it, &[1, 2, 3, 4]);
+    let (gateway, committee) = (Gateway::start(&it, "given", Stdio::null()), it.committee("epoch0"));
+    it.write("given", (1..=4).map(|operator| format!("{operator} = 'new'\n")).collect());
+    for operator in [1, 2] {
+        it.kill_node((operator, 0));
+        it.start_node_without_token((operator, 0));
+        eventually("the node", || it.is_ready((operator, 0)));
+    }
+    // A node that has been restarted may sit the open intervals out.
+    eventually("a receipt", || {
+        let interval = it.next_interval();
+        (0..3).any(|_| gateway.gives_a_receipt(&committee, interval))
+    });
+}

@@ -23,7 +23,7 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
         let gateway = node.folder.path().join("gateway");
         node.configure(&format!("[access]\nanonymous_reads = false\n{shared}"));
         node.configure(&settings("token gateway --may-upload", gateway.clone()));
-        site.client.tokens.insert(*key, token(gateway));
+        crate::site::give_token(&mut site.client, *key, token(gateway));
     }
     let authorities = site.client.access.ca_pem.clone();
     let with = |token: Option<String>| Access { ca_pem: authorities.clone(), token };
@@ -46,9 +46,9 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
     };
     let post = |access| send(access).status().as_u16();
     assert_eq!(post(with(None)), 401);
-    assert_eq!(post(with(Some(site.client.tokens[&keys[1]].clone()))), 401, "another operator's token");
+    assert_eq!(post(with(Some(site.client.tokens.get()[&keys[1]].clone()))), 401, "another operator's token");
     assert_eq!(post(site.client.access.clone()), 403);
-    let response = send(with(Some(site.client.tokens[&keys[0]].clone())));
+    let response = send(with(Some(site.client.tokens.get()[&keys[0]].clone())));
     let time: u64 = response.headers()[TIME_HEADER].to_str().unwrap().parse().unwrap();
     assert!(time >= site.committee.schedule().close(0), "a gateway is told the node's time");
     let get = |path| site.get(&with(None), &format!("{url}{path}")).unwrap().0;
@@ -58,7 +58,7 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
     assert_eq!(site.metric(0, r#"gridsum_refusals_total{reason="read_only"}"#), Some(1.0));
 
     let seen = site.nodes[0].log() + &until("it has metrics", || site.admin(0, "/metrics")).1;
-    assert!(site.client.tokens.values().all(|token| !seen.contains(token)));
+    assert!(site.client.tokens.get().values().all(|token| !seen.contains(token)));
     let kept = || fs::read_to_string(site.nodes[0].folder.data().join("addresses")).ok();
     until("it has kept the gateway's address for its next start", || {
         kept().filter(|text| text.lines().count() == 1)

@@ -112,7 +112,7 @@ impl Search {
             self.needles.add_text("a token", &random[..16]);
             self.needles.add_bytes("a token", random.as_bytes());
             tokens += &format!("{} = {token:?}\n", hex::encode(member.key.0));
-            self.site.client.tokens.insert(member.key, token);
+            crate::site::give_token(&mut self.site.client, member.key, token);
         }
         self.needles.add_text("a token", WRONG_TOKEN);
         fs::write(self.site.folder.path().join("tokens"), tokens).unwrap();

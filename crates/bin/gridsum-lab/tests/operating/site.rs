@@ -54,6 +54,12 @@ pub struct Burst {
     pub saved: Vec<u64>,
 }
 
+/// Has uploads show this operator a token of its own.
+pub fn give_token(client: &mut UploaderConfig, operator: gridsum_protocol::keys::PublicKey, token: String) {
+    let tokens = client.tokens.get().into_iter().chain([(operator, token)]);
+    client.tokens = std::collections::BTreeMap::from_iter(tokens).into();
+}
+
 impl Site {
     /// Writes every node's folder, and starts none. Meter `m` always reads `m` Wh.
     pub fn prepare(scheme: &str) -> Self {

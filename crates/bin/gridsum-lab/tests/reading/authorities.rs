@@ -171,9 +171,9 @@ async fn a_url_that_an_operator_has_given_up_is_not_shown_its_token() {
         let mut chain = CommitteeChain::new(first.sign().unwrap().into());
         chain.extend(serde_json::from_str(&hand_over(&first, &next).0).unwrap()).unwrap();
 
-        let tokens = [(first.terms.members[0].key, "one".into())].into();
+        let tokens = std::collections::BTreeMap::from([(first.terms.members[0].key, "one".into())]).into();
         let reader =
-            crate::stand_ins::reader(&first).with_tokens(&tokens).unwrap().with_committee_chain(chain);
+            crate::stand_ins::reader(&first).with_tokens(tokens).unwrap().with_committee_chain(chain);
         let failure = reader.at(0).source(Operator(1), 0).status().await.unwrap_err().failure;
         let status = if has_moved || has_left { 401 } else { 403 };
         assert!(
@@ -226,8 +226,8 @@ async fn first_url_sees_a_token(is_common: bool, has_left: bool) -> bool {
     }
     let access = Access { ca_pem: None, token: is_common.then(|| "common".into()) };
     let reader = Reader::new(first.sign().unwrap().into(), &access).unwrap();
-    let tokens = [(first.terms.members[0].key, "one".into())].into();
-    let reader = reader.with_tokens(&tokens).unwrap().with_committee_chain(chain);
+    let tokens = std::collections::BTreeMap::from([(first.terms.members[0].key, "one".into())]).into();
+    let reader = reader.with_tokens(tokens).unwrap().with_committee_chain(chain);
     match reader.at(0).source(Operator(1), 0).status().await.unwrap_err().failure {
         Failure::Refused(status, _) => status == 403,
         other => panic!("{other}"),

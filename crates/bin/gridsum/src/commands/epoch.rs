@@ -44,6 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             tokio::runtime::Runtime::new()?.block_on(wait(&read_committee(&next)?, waiting))
         }
         Command::Approve { next, fingerprint, folder } => {
+            folder.refuse_root()?;
             let (committee, keys) = (read_committee(&next)?, folder.keys());
             exposure::warn_of(committee.terms());
             if committee.fingerprint() != fingerprint {

@@ -165,13 +165,12 @@ impl Mqtt {
             "mqtt" => (1883, None),
             _ => bail!(FORM),
         };
-        let read = |path: PathBuf| {
-            gridsum_cli::read_text(&path).with_context(|| format!("cannot read {}", path.display()))
-        };
+        let read =
+            |path: PathBuf| gridsum_client::follow_secret(&path, |it| it.trim_end_matches(['\r', '\n']));
         let password = self.mqtt_password_file.map(read).transpose()?;
         let user = percent_encoding::percent_decode_str(url.username()).decode_utf8().context(FORM)?;
         ensure!(password.is_none() || !user.is_empty(), "a password needs a user, as in mqtts://user@host");
-        let password = password.unwrap_or_default().trim_end_matches(['\r', '\n']).into();
+        let password = password.unwrap_or_default();
         Ok(Some(Broker {
             host: url.host_str().context(FORM)?.trim_matches(['[', ']']).into(),
             port: url.port().unwrap_or(port),

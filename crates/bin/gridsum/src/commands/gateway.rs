@@ -1,7 +1,7 @@
 //! `gridsum gateway`.
 
 use clap::value_parser;
-use gridsum_cli::{Log, Sending, read_ca, read_tokens};
+use gridsum_cli::{Log, Sending, follow_ca, println};
 use gridsum_client::access::Access;
 use gridsum_client::uplink::{OfficeLink, Transport};
 use gridsum_client::uploader::Batching;
@@ -10,7 +10,7 @@ use gridsum_gateway::{HandoverFile, Limits, Listeners, Mesh, ParcelFile, Uploade
 use gridsum_http::Settings;
 use gridsum_protocol::committee_chain::CommitteeChain;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ pub struct Args {
     /// The operators' own certificate authorities (PEM). Each is trusted only for the operator whose card names it
     #[arg(long, value_name = "FILE", env = "GRIDSUM_CA")]
     ca: Option<PathBuf>,
-    /// The token that each operator gave this gateway, in lines like `KEY = "token"`. `gridsum history` prints the keys. A number stands for that member of --committee. It is read again for each new committee, and while requests fail
+    /// The token that each operator gave this gateway, in lines like `KEY = "token"`. `gridsum history` prints the keys. A number stands for that member of --committee. Changes need no restart
     #[arg(long, value_name = "FILE", env = "GRIDSUM_TOKENS")]
     tokens: Option<PathBuf>,
     /// Keep the handovers in this file. Without it, each start needs three operators of every epoch since --committee
@@ -40,7 +40,7 @@ pub struct Args {
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ADMIN_LISTEN")]
     admin_listen: Option<SocketAddr>,
     /// Relay meters' statements to the utility's office at this URL
-    #[arg(long, value_name = "URL", env = "GRIDSUM_OFFICE")]
+    #[arg(long, value_name = "URL", env = "GRIDSUM_OFFICE", hide_env_values = true)]
     office: Option<String>,
     /// A file with the token that the office gave this gateway, if it takes uploads only with one
     #[arg(long, value_name = "FILE", env = "GRIDSUM_OFFICE_TOKEN_FILE", requires = "office")]
@@ -62,10 +62,6 @@ pub struct Args {
     log: Log,
 }
 
-fn to_operators(ca: Option<&Path>) -> anyhow::Result<Access> {
-    Ok(Access { ca_pem: ca.map(read_ca).transpose()?, token: None })
-}
-
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
     let (committee, to_office) = args.sending.load()?;
@@ -75,9 +71,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     );
     let mut office = args.office.as_ref().map(|url| OfficeLink::new(url, Transport::Http, &to_office));
     if let Some(path) = &args.office_token_file {
-        let token = gridsum_cli::read_text(path)
-            .map_err(|error| anyhow::anyhow!("cannot read {}: {error}", path.display()))?;
-        office = office.map(|link| link?.with_token(token.trim()));
+        let token = gridsum_client::follow_secret(path, str::trim)?;
+        office = office.map(|link| link?.with_token(token));
+    }
+    if let Some(path) = args.sending.utility_ca_file() {
+        office = office.map(|link| link?.with_ca_file(path).map_err(|error| error.to_string()));
     }
     let office = office.transpose().map_err(|error| anyhow::anyhow!("cannot use --office: {error}"))?;
     let batching = Batching { linger: Duration::from_millis(args.linger_ms.into()), ..Batching::default() };
@@ -99,30 +97,23 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let listeners = Listeners::bind(args.listen, args.admin_listen, &settings)?;
     gridsum_gateway::runtime()?.block_on(async {
-        let access = to_operators(args.ca.as_deref())?;
-        // A pipe can be read only once.
-        let pipe = args.tokens.as_deref().filter(|path| !path.is_file());
-        let piped_tokens = pipe.map(|path| read_tokens(Some(path), &committee)).transpose()?;
+        let access = follow_ca(args.ca.as_deref())?.map(|ca_pem| Access { ca_pem, token: None });
+        let tokens = args.sending.trust.follow_tokens(args.tokens.as_deref(), &committee)?;
         let mut committee_chain = CommitteeChain::new(committee);
         let handover_file = args.handovers.map(|path| HandoverFile::open(path, &mut committee_chain));
+        let authorities_file = args.ca.filter(|path| path.is_file());
         let follower =
-            HandoverFollower::new(committee_chain, &access)?.with_authorities_file(args.ca.clone());
-        let read = move || {
-            let (first, _) = args.sending.load().map_err(|error| format!("{error:#}"))?;
-            let access = to_operators(args.ca.as_deref()).map_err(|error| format!("{error:#}"))?;
-            let tokens = piped_tokens.clone().map_or_else(|| read_tokens(args.tokens.as_deref(), &first), Ok);
-            let tokens = tokens.map_err(|error| format!("{error:#}"))?;
-            Ok(UploaderConfig {
-                batching,
-                relayed_reports_max,
-                relay_patience,
-                access,
-                tokens,
-                ..UploaderConfig::default()
-            })
-        };
+            HandoverFollower::new(committee_chain, &access.get())?.with_authorities_file(authorities_file);
+        let config = access.map(move |access| UploaderConfig {
+            batching,
+            relayed_reports_max,
+            relay_patience,
+            access,
+            tokens: tokens.clone(),
+            ..UploaderConfig::default()
+        });
         let first = follower.committee_chain().trusted().clone();
-        let uploaders = Uploaders::new(follower, handover_file, Box::new(read));
+        let uploaders = Uploaders::new(follower, handover_file, config);
         uploaders.to(&first).map_err(anyhow::Error::msg)?;
         let stop = gridsum_http::stop_signal()?;
         println!("listening on {}", listeners.url()?);

@@ -1,7 +1,6 @@
 //! `gridsum node`.
 
-use anstream::println;
-use gridsum_cli::Log;
+use gridsum_cli::{Log, println};
 use gridsum_node::{CheckResult, Config, NoFaults};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -38,7 +37,9 @@ fn check(config: &Config) -> anyhow::Result<ExitCode> {
     for CheckResult { claim, outcome } in &findings {
         match outcome {
             Ok(()) => println!("ok      {claim}"),
-            Err(why) => println!("FAILED  {claim}\n        {why}"),
+            Err(why) => {
+                println!("FAILED  {claim}\n        {}", gridsum_protocol::quoted::without_secrets(why))
+            }
         }
     }
     Ok(if findings.iter().all(|finding| finding.outcome.is_ok()) {

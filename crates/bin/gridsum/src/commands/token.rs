@@ -19,6 +19,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    anyhow::ensure!(
+        !is_added_to_namesake(&args.name),
+        "the settings have a client {} already, and a second would make them unusable; give the new token another name",
+        args.name
+    );
     let token = Token::generate();
     files::create(&args.out, &format!("{}\n", token.reveal()), 0o600)?;
     eprintln!(
@@ -30,6 +35,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("may_upload = true");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Whether standard output is a file of settings that has this client. It is open only for writing, so it is opened again.
+fn is_added_to_namesake(name: &str) -> bool {
+    let out = std::path::Path::new("/dev/stdout");
+    let settings =
+        out.is_file().then(|| std::fs::read_to_string(out).ok()?.parse::<toml::Table>().ok()).flatten();
+    settings.is_some_and(|it| it.get("access").and_then(|it| it.get("clients")?.get(name)).is_some())
 }
 
 fn bare_key(name: &str) -> Result<String, &'static str> {

@@ -4,6 +4,7 @@
 
 mod backups;
 mod lab_keys;
+mod output;
 mod rosters;
 
 use std::process::Command;

@@ -61,7 +61,9 @@ impl Committee {
     /// Reads and checks the text of a committee file.
     #[cfg(feature = "std")]
     pub fn from_toml(text: &str) -> Result<Self, CommitteeError> {
-        Self::new(toml::from_str(text).map_err(|error| wire::DecodeError::Malformed(error.to_string()))?)
+        let malformed =
+            |error| wire::DecodeError::Malformed(crate::quoted::toml_error(error, text.as_bytes()));
+        Self::new(toml::from_str(text).map_err(malformed)?)
     }
 
     /// Writes the text of a committee file.

@@ -7,7 +7,8 @@ pub use error::LinkError;
 pub use gridsum_connect::connection::Traffic;
 pub(crate) use gridsum_connect::connection::{ByteCounter, request_cost};
 
-use crate::access::{Access, AccessError};
+use crate::Live;
+use crate::access::{Access, AccessError, bearer};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, Shared};
 use gridsum_connect::connection::{Body, CONNECT_TIMEOUT, Connection, Dialer};
@@ -32,7 +33,7 @@ const UNANSWERED_MAX: usize = 4096;
 /// A pool of connections to one URL, which requests use in turn.
 pub(crate) struct Link {
     dialer: Arc<Dialer>,
-    token: Option<HeaderValue>,
+    token: Live<Option<String>>,
     connections: Vec<Mutex<Option<Dial>>>,
     turn: AtomicUsize,
     unanswered: Semaphore,
@@ -50,13 +51,14 @@ impl Link {
         connections: usize,
         counter: Arc<ByteCounter>,
     ) -> Result<Self, LinkError> {
-        Self::with_tls(url, access, || access.tls(), connections, counter)
+        access.authorization()?;
+        Self::with_tls(url, access.token.clone().into(), || access.tls(), connections, counter)
     }
 
-    /// A link that takes only the token from `access`, and for an https URL these settings.
+    /// A link that shows the token as it is at each request, and has these settings for an https URL.
     pub fn with_tls(
         url: &str,
-        access: &Access,
+        token: Live<Option<String>>,
         tls: impl FnOnce() -> Result<rustls::ClientConfig, AccessError>,
         connections: usize,
         counter: Arc<ByteCounter>,
@@ -69,7 +71,7 @@ impl Link {
         };
         Ok(Self {
             dialer: Arc::new(Dialer::new(uri, tls, counter)),
-            token: access.authorization()?,
+            token,
             connections: (0..connections.max(1)).map(|_| Mutex::default()).collect(),
             turn: AtomicUsize::new(0),
             unanswered: Semaphore::new(UNANSWERED_MAX),
@@ -97,7 +99,7 @@ impl Link {
         let _place = self.unanswered.acquire().await;
         let connection = self.dial().await.map_err(|(_, error)| error)?;
         let asked = Instant::now();
-        let mut request = self.request(http::Method::POST);
+        let mut request = self.request(http::Method::POST)?;
         request
             .headers_mut()
             .insert(header::CONTENT_LENGTH, body.iter().map(Bytes::len).sum::<usize>().into());
@@ -126,18 +128,18 @@ impl Link {
     /// Gets the URL, and reads a response of at most `bytes_max`, whatever its status.
     pub async fn get(&self, bytes_max: usize) -> Result<(StatusCode, Vec<u8>), LinkError> {
         let connection = self.dial().await.map_err(|(_, error)| error)?;
-        let response = connection.send(self.request(http::Method::GET), &[]).await?;
+        let response = connection.send(self.request(http::Method::GET)?, &[]).await?;
         Ok((response.status(), Response(response.into_body()).whole(bytes_max).await?))
     }
 
-    fn request(&self, method: http::Method) -> Request<()> {
+    fn request(&self, method: http::Method) -> Result<Request<()>, AccessError> {
         let mut request = Request::new(());
         *request.method_mut() = method;
         *request.uri_mut() = self.dialer.uri.clone();
-        if let Some(token) = &self.token {
-            request.headers_mut().insert(header::AUTHORIZATION, token.clone());
+        if let Some(token) = self.token.get() {
+            request.headers_mut().insert(header::AUTHORIZATION, bearer(&token)?);
         }
-        request
+        Ok(request)
     }
 
     fn dial(&self) -> Dial {

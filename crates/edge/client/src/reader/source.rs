@@ -195,7 +195,10 @@ impl WorkerSource {
 
     pub(super) fn get(&self, path: &str) -> Result<reqwest::RequestBuilder, Failure> {
         let (member, worker) = self.card()?;
-        let token = self.reader.tokens.get(&member.key).or(self.reader.common_token.as_ref());
+        let own =
+            self.reader.tokens.get().get(&member.key).map(|token| crate::access::bearer(token)).transpose();
+        let own = own.map_err(|error| Failure::Unreachable(error.to_string()))?;
+        let token = own.as_ref().or(self.reader.common_token.as_ref());
         let token = token.filter(|_| !self.reader.is_given_up(member, &worker.url));
         let token = token.map(|token| (AUTHORIZATION, token.clone()));
         let url = format!("{}/v1/{path}", worker.url.trim_end_matches('/'));

@@ -1,12 +1,15 @@
 //! A link to the utility's office, for one request at a time or for a gateway's batches.
 
 use super::route::{Endpoints, Transport};
+use crate::Live;
 use crate::access::{Access, bearer};
 use crate::reader::body::Body;
 use gridsum_connect::port::UdpPort;
 use gridsum_protocol::billing::{Request, Response, batch};
 use gridsum_protocol::{coap, datagram};
-use reqwest::header::{AUTHORIZATION, HeaderValue};
+use reqwest::header::AUTHORIZATION;
+use std::io;
+use std::path::Path;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -18,8 +21,8 @@ const TIMEOUTS_S: [u64; 3] = [2, 4, 8];
 pub struct OfficeLink {
     url: String,
     udp: Option<String>,
-    authorization: Option<HeaderValue>,
-    http: Option<(reqwest::Client, String)>,
+    token: Option<Live<String>>,
+    http: Option<(Live<reqwest::Client>, String)>,
 }
 
 impl OfficeLink {
@@ -31,14 +34,25 @@ impl OfficeLink {
         Ok(Self {
             url: url.into(),
             udp,
-            authorization: None,
-            http: http.map(|base| (client, base + batch::PATH)),
+            token: None,
+            http: http.map(|base| (client.into(), base + batch::PATH)),
         })
     }
 
     /// Shows this token with each request by HTTP. It must be one that the office gave.
-    pub fn with_token(self, token: &str) -> Result<Self, String> {
-        Ok(Self { authorization: Some(bearer(token).map_err(|error| error.to_string())?), ..self })
+    pub fn with_token(self, token: Live<String>) -> Result<Self, String> {
+        bearer(&token.get()).map_err(|error| error.to_string())?;
+        Ok(Self { token: Some(token), ..self })
+    }
+
+    /// Trusts the authorities that this file has from now on.
+    pub fn with_ca_file(self, path: &Path) -> io::Result<Self> {
+        let client = |path: &Path, _: Option<&_>| {
+            let access = Access { ca_pem: Some(std::fs::read(path)?), token: None };
+            access.client().map_err(io::Error::other)?.build().map_err(io::Error::other)
+        };
+        let http = self.http.map(|(_, url)| Live::follow(path, client).map(|client| (client, url)));
+        Ok(Self { http: http.transpose()?, ..self })
     }
 
     /// The URL, as it was given to [`Self::new`].
@@ -60,8 +74,10 @@ impl OfficeLink {
     /// Sends up to [`batch::REQUESTS_MAX`] requests in one HTTP call, and returns a response to each.
     pub async fn post(&self, requests: &[Request]) -> Result<Vec<Response>, String> {
         let (client, url) = self.http.as_ref().ok_or("it has no HTTP address")?;
-        let headers = self.authorization.iter().map(|value| (AUTHORIZATION, value.clone())).collect();
-        let request = client.post(url).headers(headers).body(batch::encode(requests));
+        let token =
+            self.token.as_ref().map(|it| bearer(&it.get())).transpose().map_err(|error| error.to_string())?;
+        let headers = token.into_iter().map(|value| (AUTHORIZATION, value)).collect();
+        let request = client.get().post(url).headers(headers).body(batch::encode(requests));
         let bytes_max = 5 + requests.iter().map(Request::response_bytes_max).sum::<usize>();
         let bytes = async { Body::open(request, Duration::ZERO, bytes_max).await?.all().await };
         let bytes = bytes.await.map_err(|failure| failure.to_string())?;

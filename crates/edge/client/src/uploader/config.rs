@@ -1,5 +1,6 @@
 //! The uploader's settings, and the options for one report.
 
+use crate::Live;
 use crate::access::Access;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::{OperatorSet, UnixMs};
@@ -29,7 +30,7 @@ pub struct UploaderConfig {
     /// Certificates, and a token for all operators.
     pub access: Access,
     /// A token for each operator, by its key, in place of the common one. An operator could use a common one at the others.
-    pub tokens: BTreeMap<PublicKey, String>,
+    pub tokens: Live<BTreeMap<PublicKey, String>>,
 }
 
 impl Default for UploaderConfig {
@@ -42,7 +43,7 @@ impl Default for UploaderConfig {
             relayed_reports_max: 500_000,
             relay_patience: Duration::from_secs(120),
             access: Access::default(),
-            tokens: BTreeMap::new(),
+            tokens: Live::default(),
         }
     }
 }

@@ -34,7 +34,9 @@ async fn outcome(roles: [Role; 7]) -> Delivery {
 #[tokio::test]
 async fn an_unusable_url_or_token_costs_only_the_way_to_its_operator() {
     let stage = Stage::new([Role::Garbled, ACKS, ACKS, ACKS, ACKS, ACKS, ACKS], 1).await;
-    let tokens = [(stage.committee.terms().members[1].key, "two\nlines".to_owned())].into();
+    let tokens =
+        std::collections::BTreeMap::from([(stage.committee.terms().members[1].key, "two\nlines".to_owned())])
+            .into();
     let uploader = stage.uploader(UploaderConfig { tokens, ..UploaderConfig::default() });
     let mut results = Vec::new();
     uploader.vet(0, 0, &[report(1)], |_, result| results.push(result)).await;
@@ -258,7 +260,8 @@ async fn over_tls_a_stranger_is_not_trusted_and_each_operator_sees_its_own_token
 
     let access = Access { ca_pem: Some((made.cert.pem() + &sevens.cert.pem()).into()), token: None };
     let key = |index: usize| stage.committee.terms().members[index].key;
-    let tokens = [(key(1), "for two".into()), (key(6), "for seven".into())].into();
+    let tokens =
+        std::collections::BTreeMap::from([(key(1), "for two".into()), (key(6), "for seven".into())]).into();
     let uploader = stage.uploader(UploaderConfig { access, tokens, ..UploaderConfig::default() });
     assert_eq!(uploader.deliver(report(1), once).await.outcome, Some(Verdict::Saved));
     uploader.idle().await;

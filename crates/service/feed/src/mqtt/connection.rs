@@ -57,7 +57,7 @@ impl Connection {
             clean_start: true,
             properties: None,
         };
-        let login = broker.login.as_ref().map(|(user, password)| Login::new(user, password));
+        let login = broker.login.as_ref().map(|(user, password)| Login::new(user, password.get()));
         match connection
             .ask(Packet::Connect(connect, Some(will), login))
             .await

@@ -48,7 +48,7 @@ pub struct Broker {
     /// Whom to trust, if it speaks TLS.
     pub tls: Option<rustls::ClientConfig>,
     /// A user's name and password.
-    pub login: Option<(String, String)>,
+    pub login: Option<(String, gridsum_client::Live<String>)>,
     /// What every topic begins with.
     pub prefix: String,
 }

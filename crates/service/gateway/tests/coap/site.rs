@@ -79,7 +79,7 @@ impl Site {
         before(&listeners);
         let config = UploaderConfig { relayed_reports_max: reports_max, ..UploaderConfig::default() };
         let follower = HandoverFollower::new(CommitteeChain::new(stage.committee.clone()), &config.access);
-        let uploaders = Uploaders::new(follower.unwrap(), None, Box::new(move || Ok(config.clone())));
+        let uploaders = Uploaders::new(follower.unwrap(), None, config.into());
         let limits = Limits { receipts_max: reports_max, patience: PATIENCE, meshes };
         runtime.spawn(gridsum_gateway::serve(
             listeners,

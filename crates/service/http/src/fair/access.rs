@@ -5,13 +5,21 @@ use anyhow::ensure;
 use axum::http::{Method, Request};
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
+use tokio_util::sync::CancellationToken;
 
 /// The `[access]` settings, ready for looking up.
 pub(crate) struct AccessControl {
-    /// Each client, and whether it may upload. Looking up a hash leaks nothing of a token through timing.
-    clients: RwLock<BTreeMap<TokenHash, (Party, bool)>>,
+    /// Looking up a hash leaks nothing of a token through timing.
+    clients: RwLock<BTreeMap<TokenHash, Grant>>,
     anonymous_uploads: bool,
     anonymous_reads: bool,
+}
+
+/// What one client may do. Each right is cancelled when it is taken away.
+struct Grant {
+    party: Party,
+    reads: CancellationToken,
+    uploads: Option<CancellationToken>,
 }
 
 impl AccessControl {
@@ -25,33 +33,50 @@ impl AccessControl {
         control.replace(&access.clients).map(|()| control)
     }
 
-    /// Admits just these clients from now on. One that stays is the same party as before.
+    /// Admits just these clients from now on, and ends what any other has under way. One that stays is the same party as before.
     pub fn replace(&self, clients: &BTreeMap<String, Client>) -> anyhow::Result<()> {
         let (mut old, mut new) = (self.clients.write(), BTreeMap::new());
         // No address has such a number, since these would be multicast in IPv6.
-        let mut last = old.values().map(|(party, _)| party.id).min().unwrap_or(u64::MAX);
+        let mut last = old.values().map(|grant| grant.party.id).min().unwrap_or(u64::MAX);
         for (name, client) in clients {
-            let party = old.get(&client.token_sha256).map(|(party, _)| *party).unwrap_or_else(|| {
+            let kept = old.get(&client.token_sha256);
+            let party = kept.map(|it| it.party).unwrap_or_else(|| {
                 last -= 1;
                 Party { id: last, is_known: true }
             });
-            let fresh = new.insert(client.token_sha256, (party, client.may_upload)).is_none();
+            let reads = kept.map(|it| it.reads.clone()).unwrap_or_default();
+            let uploads =
+                client.may_upload.then(|| kept.and_then(|it| it.uploads.clone()).unwrap_or_default());
+            let fresh = new.insert(client.token_sha256, Grant { party, reads, uploads }).is_none();
             ensure!(fresh, "access.clients.{name} has the same token as another client");
         }
-        *old = new;
+        for (hash, Grant { reads, uploads, .. }) in std::mem::replace(&mut *old, new) {
+            let kept = old.get(&hash);
+            let reads = Some(reads).filter(|_| kept.is_none());
+            let uploads = uploads.filter(|_| kept.is_none_or(|it| it.uploads.is_none()));
+            reads.iter().chain(&uploads).for_each(CancellationToken::cancel);
+        }
         Ok(())
     }
 
-    /// `stranger` is who the request is from if it has no token.
-    pub fn admit<B>(&self, request: &Request<B>, stranger: Party) -> Result<Party, Refusal> {
+    /// `stranger` is who the request is from if it has no token. With one, it also gets what says when that is revoked.
+    pub fn admit<B>(
+        &self,
+        request: &Request<B>,
+        stranger: Party,
+    ) -> Result<(Party, Option<CancellationToken>), Refusal> {
         let uploads = request.method() == Method::POST;
-        let hash = crate::token::shown_in(request.headers())?.map(TokenHash::of);
-        match hash.map(|hash| self.clients.read().get(&hash).copied()) {
-            Some(Some((_, false))) if uploads => Err(Refusal::ReadOnly),
-            Some(Some((client, _))) => Ok(client),
-            Some(None) => Err(Refusal::BadToken),
-            None if uploads && self.anonymous_uploads => Ok(stranger),
-            None if !uploads && (self.anonymous_reads || is_always_open(request)) => Ok(stranger),
+        match crate::token::shown_in(request.headers())?.map(TokenHash::of) {
+            Some(hash) => {
+                let clients = self.clients.read();
+                let grant = clients.get(&hash).ok_or(Refusal::BadToken)?;
+                let right =
+                    if uploads { grant.uploads.as_ref().ok_or(Refusal::ReadOnly)? } else { &grant.reads };
+                // Polling a token takes its lock, so each request has its own.
+                Ok((grant.party, Some(right.child_token())))
+            }
+            None if uploads && self.anonymous_uploads => Ok((stranger, None)),
+            None if !uploads && (self.anonymous_reads || is_always_open(request)) => Ok((stranger, None)),
             None => Err(Refusal::NoToken),
         }
     }

@@ -139,14 +139,22 @@ impl Clients {
             return Ok(&self.utility);
         }
         let token = token::shown_in(headers)?.ok_or(Refusal::NoToken)?;
-        let hash = TokenHash::of(token);
+        self.find(TokenHash::of(token), || is_utility(token))
+    }
+
+    /// Whether a token that has been taken is refused by now. The utility's is never.
+    pub fn has_revoked(&self, hash: TokenHash, taken_for: &Quota) -> bool {
+        self.find(hash, || taken_for.number == self.utility.number).is_err()
+    }
+
+    fn find(&self, hash: TokenHash, is_utility: impl FnOnce() -> bool) -> Result<&Arc<Quota>, Refusal> {
         let (may_upload, shared) =
             self.guests.as_ref().and_then(|(ruling, quota)| Some((ruling(hash)?, quota))).unzip();
         let as_guest = shared.filter(|_| may_upload == Some(true));
         match self.by_token.get(&hash) {
             Some(Some(_)) if may_upload == Some(false) => Err(Refusal::BadToken),
             Some(quota) => quota.as_ref().or(as_guest).ok_or(Refusal::ReadOnly),
-            None if is_utility(token) => Ok(&self.utility),
+            None if is_utility() => Ok(&self.utility),
             None => as_guest.ok_or(Refusal::BadToken),
         }
     }

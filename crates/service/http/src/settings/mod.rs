@@ -8,6 +8,7 @@ pub use worker::{inherited, load_worker};
 
 use crate::TokenHash;
 use anyhow::Context;
+use gridsum_protocol::quoted::toml_error;
 use gridsum_protocol::upload::UPLOAD_S_MAX;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -133,6 +134,11 @@ pub fn load<T: DeserializeOwned>(path: Option<&Path>, prefix: &str) -> anyhow::R
     merge(&text, prefix, variables()).with_context(|| format!("cannot use {file}"))
 }
 
+/// Parses TOML. Errors quote no value.
+pub fn parse<T: DeserializeOwned>(text: &str) -> anyhow::Result<T> {
+    toml::from_str(text).map_err(|error| anyhow::Error::msg(toml_error(error, text.as_bytes())))
+}
+
 fn read(path: &Path) -> anyhow::Result<String> {
     std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))
 }
@@ -147,7 +153,7 @@ fn merge<T: DeserializeOwned>(
     prefix: &str,
     variables: impl Iterator<Item = (String, String)>,
 ) -> anyhow::Result<T> {
-    apply(text.parse()?, text, Vec::new(), prefix, variables)
+    apply(parse(text)?, text, Vec::new(), prefix, variables)
 }
 
 /// Lays the variables over the settings, which are those of `text` and of these other `sources`.
@@ -175,9 +181,10 @@ fn apply<T: DeserializeOwned>(
     }
     // Only the text can point at a line.
     if sources.is_empty() {
-        return Ok(toml::from_str(text)?);
+        return parse(text);
     }
-    settings.try_into().with_context(|| format!("with {}", sources.join(", ")))
+    let settings = settings.try_into().map_err(|error| anyhow::Error::msg(toml_error(error, &[])));
+    settings.with_context(|| format!("with {}", sources.join(", ")))
 }
 
 /// Whether this is one of the variables that Kubernetes gives every pod for each Service in its namespace. They begin

@@ -3,7 +3,7 @@
 //! A file may name another as `inherit`, and has each of that one's settings that it does not give itself. So an
 //! operator sets a token or a certificate once, for all of its workers.
 
-use super::{apply, read, variables};
+use super::{apply, parse, read, variables};
 use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 use std::path::{Path, PathBuf};
@@ -30,7 +30,7 @@ const ANCESTORS_MAX: usize = 8;
 pub fn load_worker<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let text = read(path)?;
     let load = || {
-        let mut settings: Table = text.parse()?;
+        let mut settings: Table = parse(&text)?;
         // A further worker's file may take the first's name on a machine of its own, and then has no base.
         let base = settings.get(INHERIT).and_then(Value::as_str);
         let sources = if base.is_some_and(|name| path.with_file_name("").join(name) == path) {
@@ -44,13 +44,13 @@ pub fn load_worker<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     load().with_context(|| format!("cannot use {}", path.display()))
 }
 
-/// The files that these settings inherit from, as far as they can be read.
+/// The files that these settings inherit from, as far as they can be read. None is read before the next is asked for.
 pub fn inherited(path: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let base = |path: &Path| {
         let table: Table = read(path).ok()?.parse().ok()?;
         Some(path.with_file_name("").join(table.get(INHERIT)?.as_str()?)).filter(|base| base != path)
     };
-    std::iter::successors(base(path), move |file| base(file)).take(ANCESTORS_MAX)
+    (0..ANCESTORS_MAX).scan(path.to_owned(), move |file, _| base(file).inspect(|base| file.clone_from(base)))
 }
 
 /// Fills in what the settings from this file inherit, and returns the names of the files that it came from.
@@ -60,7 +60,7 @@ fn inherit(settings: &mut Table, path: &Path) -> anyhow::Result<Vec<String>> {
     while let Some(name) = next {
         ensure!(ancestors.len() < ANCESTORS_MAX, "`{INHERIT}` goes in a circle");
         path = path.with_file_name("").join(name.as_str().context("`inherit` must name a file")?);
-        let mut base: Table = read(&path)?.parse().with_context(|| format!("in {}", path.display()))?;
+        let mut base: Table = parse(&read(&path)?).with_context(|| format!("in {}", path.display()))?;
         next = base.remove(INHERIT);
         base.retain(|key, _| !OWN.contains(&key));
         anchor(&mut base, &path.with_file_name(""));

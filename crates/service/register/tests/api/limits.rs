@@ -145,3 +145,29 @@ fn a_row_that_lowers_a_class_under_the_same_key_waits_for_a_person() {
     operator.approve(&lowering);
     assert_eq!(operator.offer(Basis::Register(&register), &lowering), [None; 2]);
 }
+
+#[test]
+fn a_key_that_was_ended_at_once_comes_back_only_by_an_approval_whatever_the_register_says() {
+    let keys = |number| [(0, Some(("Harbour", number)))];
+    let (own, removal) = (crate::operator::OWN_KEYS, [(0, None)]);
+    // Each has the rows that were adopted, and those of them that had no overlap.
+    for (adopted, at_once, objection) in [
+        (vec![keys(2)], vec![0], Some(RevokedKey)),
+        (vec![keys(2), keys(2)], vec![1], Some(RevokedKey)),
+        (vec![keys(2), keys(3)], vec![0], Some(RevokedKey)),
+        (vec![keys(2), removal], vec![0, 1], Some(RevokedKey)),
+        (vec![removal, keys(2)], vec![0, 1], Some(RevokedKey)),
+        (vec![keys(2)], vec![], None),
+        (vec![removal], vec![0], None),
+    ] {
+        let (mut operator, stale) = (Operator::new(&[("Harbour", 400)]), register(&keys(own)));
+        let changes = adopted.iter().flat_map(|rows| crate::operator::pieces(rows));
+        operator.adopted.extend(changes.map(gridsum_protocol::amendment::Change::Roster));
+        operator.at_once = at_once;
+        for basis in [Basis::Register(&stale), Basis::UtilitysWord] {
+            assert_eq!(operator.assess(basis, &keys(own)).objections, [objection], "{adopted:?}");
+        }
+        operator.approve(&keys(own));
+        assert_eq!(operator.assess(Basis::Register(&stale), &keys(own)).objections, [None]);
+    }
+}

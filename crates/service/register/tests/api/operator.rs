@@ -19,6 +19,8 @@ pub const OWN_KEYS: u8 = 1;
 pub struct Operator {
     pub first: Roster,
     pub adopted: Vec<Change>,
+    /// The places in `adopted` of the changes that had no overlap.
+    pub at_once: Vec<usize>,
     pub approvals: Vec<Approval>,
     pub rows_max: Option<u64>,
     pub rule: Rule,
@@ -35,6 +37,7 @@ impl Operator {
         Self {
             first: Roster::new(meters).unwrap(),
             adopted: Vec::new(),
+            at_once: Vec::new(),
             approvals: Vec::new(),
             rows_max: None,
             rule: RULE,
@@ -45,7 +48,9 @@ impl Operator {
 
     pub fn assess_pieces(&self, basis: Basis, run: &[RosterChange]) -> Assessment {
         let adopted: Vec<_> = self.adopted.iter().collect();
+        let overlap_of = |at| if self.at_once.contains(&at) { Overlap::None } else { Overlap::ForANotice };
         let case = Case {
+            adopted_overlaps: &Vec::from_iter((0..adopted.len()).map(overlap_of)),
             first: &self.first,
             adopted: &adopted,
             ending_overlaps: &self.ending_overlaps,

@@ -721,3 +721,19 @@ fn the_old_row_that_a_person_hands_in_for_a_visit_that_is_put_off_is_not_taken_b
     assert_eq!(town.sync(&swap(126), 20, true).unwrap(), [1, 0, 0]);
     assert_eq!(town.holds_from(0), [26, 32]);
 }
+
+#[test]
+fn a_file_with_a_former_key_is_refused_though_swaps_leave_that_row_no_turn() {
+    let swaps = String::from_iter((1..5).map(|it| line(it, new_keys(), "planned", Some(40 + 4 * it))));
+    let (mut town, mut was_held_back) = (Town::new(), false);
+    let sound = line(0, new_keys(), "", None) + &installed(1..200) + &swaps;
+    town.follow(&sound, 0..14);
+    for now in 14..60 {
+        let outcome = town.sync(&(installed(0..200) + &swaps), now, false);
+        assert!(outcome.is_err_and(|it| it.to_string().contains("a key that has been replaced")), "in {now}");
+        let addition = line(500, new_keys(), "", None);
+        was_held_back |= town.sync(&(sound.clone() + &addition), now, false).unwrap()[1] > 0;
+        town.sync(&sound, now, true).unwrap();
+    }
+    assert!(was_held_back, "an undated row always had a turn");
+}

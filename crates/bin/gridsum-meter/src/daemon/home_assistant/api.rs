@@ -47,17 +47,16 @@ impl SensorValues {
 pub(crate) struct ApiClient<'a> {
     source: &'a HomeAssistant,
     client: reqwest::Client,
-    token: String,
+    token: gridsum_client::Live<String>,
     telegram_times: Option<TelegramTimes>,
     runtime: Runtime,
 }
 
 impl<'a> ApiClient<'a> {
     pub fn new(source: &'a HomeAssistant) -> io::Result<Self> {
-        let token = gridsum_client::read_text(&source.token_file)
-            .map_err(|error| io::Error::other(format!("{}: {error}", source.token_file.display())))?;
-        let token = token.trim().to_owned();
-        let access = Access { ca_pem: None, token: Some(token.as_str().into()) };
+        let token = gridsum_client::follow_secret(&source.token_file, str::trim)?;
+        gridsum_client::access::bearer(&token.get()).map_err(io::Error::other)?;
+        let access = Access::default();
         // A proxy might choose HTTP/2, whose connections cannot become WebSockets.
         let mut tls = access.tls().map_err(io::Error::other)?;
         tls.alpn_protocols.clear();
@@ -73,7 +72,7 @@ impl<'a> ApiClient<'a> {
         let ask = async {
             let mut times = match open {
                 Some(times) => times,
-                None => TelegramTimes::connect(request, &self.token, &self.source.power).await?,
+                None => TelegramTimes::connect(request, &self.token.get(), &self.source.power).await?,
             };
             Some((times.last().await?, times))
         };
@@ -136,7 +135,9 @@ impl<'a> ApiClient<'a> {
     }
 
     fn get(&self, path: &str) -> reqwest::RequestBuilder {
-        self.client.get(format!("{}/api/{path}", self.source.url.trim_end_matches('/')))
+        self.client
+            .get(format!("{}/api/{path}", self.source.url.trim_end_matches('/')))
+            .bearer_auth(self.token.get())
     }
 
     async fn entity(&self, sensor: &str) -> Result<Value, ApiError> {
@@ -164,7 +165,7 @@ pub(crate) enum ApiError {
     #[error("{0}; unless Home Assistant is restarting, check the IP address, the port, and http or https")]
     Connection(String),
     #[error(
-        "it refuses the token; make a long-lived access token on your profile's page, and restart this program"
+        "it refuses the token; make a long-lived access token on your profile's page, and put it in the token's file"
     )]
     Token,
     #[error("it has no {0}; look the entity id up under Developer tools, States")]

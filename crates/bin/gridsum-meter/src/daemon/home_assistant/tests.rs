@@ -241,6 +241,18 @@ fn a_byte_order_mark_is_no_part_of_the_token() {
 }
 
 #[test]
+fn a_new_token_is_taken_up_without_a_restart() {
+    let (source, file) = with_token("revoked");
+    let client = ApiClient::new(&source).unwrap();
+    assert_eq!(client.fetch(&[]), Err(ApiError::Token));
+    std::fs::write(&file, "secret\n").unwrap();
+    assert!((0..600).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        client.fetch(&[]).is_ok()
+    }));
+}
+
+#[test]
 fn values_are_read_in_any_unit_and_each_mistake_has_its_error() {
     let fetch = |source: HomeAssistant| ApiClient::new(&source).unwrap().fetch(source.alive.as_slice());
     let (source, _file) = with_token("secret");

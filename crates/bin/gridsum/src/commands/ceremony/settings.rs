@@ -21,7 +21,8 @@ pub fn note(folder: &Folder, key: &str, value: toml::Value) -> anyhow::Result<()
     }
     let path = folder.dir.join(NOTED);
     let text = if path.try_exists()? { std::fs::read_to_string(&path)? } else { String::new() };
-    let mut noted: toml::Table = text.parse().with_context(|| format!("cannot use {}", path.display()))?;
+    let mut noted: toml::Table =
+        gridsum_http::parse(&text).with_context(|| format!("cannot use {}", path.display()))?;
     noted.insert(key.into(), value);
     let text =
         format!("# What the first ceremony was given. A setting in node.toml overrides it.\n\n{noted}");

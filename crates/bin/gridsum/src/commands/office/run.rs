@@ -102,7 +102,7 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
     };
     let (listener, stop) =
         (Listener::bind(args.listen, args.admin_listen, &settings)?, gridsum_http::stop_signal()?);
-    println!("listening on {}", listener.url()?);
+    gridsum_cli::println!("listening on {}", listener.url()?);
     tracing::info!(admin = listener.admin_url()?, "serving metrics");
     tokio::spawn(intake.clone().keep_keys());
     let serving =

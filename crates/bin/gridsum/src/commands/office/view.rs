@@ -30,7 +30,7 @@ pub async fn run(args: Args, database: Location) -> anyhow::Result<ExitCode> {
     database.open().await?;
     let view = View::bind(args.listen, settings, database, args.tariff)?;
     let stop = gridsum_http::stop_signal()?;
-    println!("listening on {}", view.url()?);
+    gridsum_cli::println!("listening on {}", view.url()?);
     view.serve(stop).await?;
     Ok(ExitCode::SUCCESS)
 }

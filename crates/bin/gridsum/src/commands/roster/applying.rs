@@ -4,6 +4,7 @@ use super::backlog::{Backlog, rows_of};
 use super::overlaps::Overlaps;
 use crate::amending::{POLL_PAUSE, SPREAD_PATIENCE, Waiting, refused};
 use anyhow::{Context, bail};
+use gridsum_cli::eprintln;
 use gridsum_client::now_ms;
 use gridsum_client::reader::{Failure, Reader, Unanswered};
 use gridsum_protocol::amendment::{Amendment, AmendmentError, Place, RUN_AMENDMENTS_MAX, RosterChange};

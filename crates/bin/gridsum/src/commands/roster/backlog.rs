@@ -6,6 +6,7 @@
 use super::applying::Overtaken;
 use super::overlaps::Overlaps;
 use anyhow::Context;
+use gridsum_cli::eprintln;
 use gridsum_client::reader::Reader;
 use gridsum_os::files::Draft;
 use gridsum_protocol::amendment::{Amendment, Change, Overlap, Place, RosterChange};

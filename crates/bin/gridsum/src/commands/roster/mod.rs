@@ -3,6 +3,7 @@
 mod applying;
 mod backlog;
 mod change;
+mod last_sound;
 mod overlaps;
 mod review;
 mod sync;

@@ -52,7 +52,7 @@ pub struct ApproveArgs {
 
 pub fn review(args: &Args) -> anyhow::Result<ExitCode> {
     match args.read()? {
-        (config, Some(review)) => {
+        (config, Some(review), others) => {
             let effects = Effects::of(&review, config.register.is_some());
             if args.json {
                 println!("{}", effects.to_json());
@@ -61,22 +61,23 @@ pub fn review(args: &Args) -> anyhow::Result<ExitCode> {
                 println!(
                     "{text}To approve them all, run `gridsum roster approve --fingerprint {fingerprint}`."
                 );
+                others.mention().iter().for_each(|mention| println!("{mention}"));
             }
         }
-        (_, None) if args.json => println!("{}", json!({ "rows": [] })),
-        (_, None) => println!("No rows wait for your approval."),
+        (_, None, _) if args.json => println!("{}", json!({ "rows": [] })),
+        (_, None, others) => println!("{}", others.none_is_meant()),
     }
     Ok(ExitCode::SUCCESS)
 }
 
 pub fn approve(ApproveArgs { review: args, fingerprint }: &ApproveArgs) -> anyhow::Result<ExitCode> {
-    let (config, review) = args.read()?;
+    let (config, review, others) = args.read()?;
     crate::files::refuse_root_in(&config.key_file)?;
     let (review, fingerprint) = match (fingerprint, review) {
         (Some(fingerprint), review) => (review, *fingerprint),
         (None, None) => {
-            let json = json!({ "approved": 0 }).to_string();
-            println!("{}", if args.json { &json } else { "No rows wait for your approval." });
+            let json = json!({ "approved": 0, "still_waiting": others.0 }).to_string();
+            println!("{}", if args.json { json } else { others.none_is_meant() });
             return Ok(ExitCode::SUCCESS);
         }
         (None, Some(shown)) if ask(&Effects::of(&shown, config.register.is_some()))? => {
@@ -91,12 +92,13 @@ pub fn approve(ApproveArgs { review: args, fingerprint }: &ApproveArgs) -> anyho
     };
     let (rows, path) = (review.rows.len(), ApprovalFolder::beside(&config.key_file).add(&review.approval())?);
     if args.json {
-        println!("{}", json!({ "approved": rows, "file": path }));
+        println!("{}", json!({ "approved": rows, "file": path, "still_waiting": others.0 }));
     } else {
         println!(
             "Approved {rows} row(s). To take that back before they are adopted, remove {}.",
             path.display()
         );
+        others.mention().iter().for_each(|mention| println!("{mention}"));
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -114,8 +116,24 @@ fn is_confirmed(row: &WaitingRow) -> bool {
     matches!(row.objection, Move | SmallDistrict | OverLimit | PartOfApproval | Disowned | LowerClass)
 }
 
+/// How many rows wait that the options leave out.
+struct Others(usize);
+
+impl Others {
+    fn mention(&self) -> Option<String> {
+        let advice = "See them with `gridsum roster review`, with neither --confirmed nor --leave-out.";
+        (self.0 > 0).then(|| format!("{} other row(s) go on waiting. {advice}", self.0))
+    }
+
+    fn none_is_meant(&self) -> String {
+        self.mention().map_or("No rows wait for your approval.".into(), |it| {
+            format!("No row is to be approved, but {it}")
+        })
+    }
+}
+
 impl Args {
-    fn read(&self) -> anyhow::Result<(Config, Option<Review>)> {
+    fn read(&self) -> anyhow::Result<(Config, Option<Review>, Others)> {
         let config = Config::load(&self.config)?;
         ensure!(config.worker == 0, "only an operator's first worker judges rows; give its settings");
         ensure!(
@@ -135,8 +153,8 @@ impl Args {
         }
         let is_meant =
             |row: &WaitingRow| !leave_out.contains(&row.meter) && (!self.confirmed || is_confirmed(row));
-        review.iter_mut().for_each(|review| review.rows.retain(is_meant));
-        Ok((config, review.filter(|review| !review.rows.is_empty())))
+        let others = review.iter_mut().flat_map(|it| it.rows.extract_if(.., |row| !is_meant(row))).count();
+        Ok((config, review.filter(|review| !review.rows.is_empty()), Others(others)))
     }
 }
 

@@ -3,14 +3,15 @@
 use super::applying::{Applicant, Left, Outcome, Overtaken, explain};
 use super::backlog::{Backlog, Carried, rows_of};
 use super::change::ATTEMPTS;
+use super::last_sound::{self, Copying};
 use super::overlaps::Overlaps;
 use super::tally::Tally;
 use crate::amending::{POLL_PAUSE, Waiting, refused};
-use anstream::println;
 use anyhow::{Context, ensure};
 use gridsum_ceremony::files::read_secrets;
-use gridsum_client::now_ms;
+use gridsum_cli::{eprintln, println};
 use gridsum_client::reader::Reader;
+use gridsum_client::{Live, now_ms};
 use gridsum_protocol::Interval;
 use gridsum_protocol::amendment::{AmendmentError, RosterChange};
 use gridsum_protocol::history::History;
@@ -27,9 +28,11 @@ use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 use std::collections::HashSet;
 use std::fs::File;
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 /// A file that lacks more meters than this, and than one in a hundred, may have been cut short.
 const ABSENT_MIN: u64 = 10;
@@ -66,9 +69,15 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if args.follow {
+        gridsum_cli::never_wait_for_output()?;
+    }
     let zone = crate::zone::or_local(args.tz.as_ref())?;
-    let key = read_secrets(&args.utility_key)?.signing;
-    if let megabytes @ 10.. = args.stamp()?.1 / 1_000_000 {
+    // A handover may give the utility another key.
+    let key = Live::follow(&args.utility_key, |file, _| anyhow::Ok(read_secrets(file)?.signing))?;
+    let has_copy = args.follow && last_sound::path(&args.file).exists();
+    let stamp = args.stamp().or_else(|error| has_copy.then(Stamp::default).ok_or(error))?;
+    if let megabytes @ 10.. = stamp.bytes / 1_000_000 {
         eprintln!("Fetching the roster, and reading {megabytes} MB of {}.", args.file.display());
     }
     let (reader, history, first) = super::fetch(&args.waiting.connection.reader()?).await?;
@@ -93,13 +102,18 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     refused(&"other changes keep being adopted in its place; run this again")
 }
 
-/// Tells one version of the file from the next.
-type Stamp = (SystemTime, u64);
+/// Tells one version of the file from the next. A tool can set the time of a write, but not that of the last change.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Stamp {
+    bytes: u64,
+    inode: u64,
+    changed: (i64, i64),
+}
 
 struct Sync<'a> {
     args: &'a Args,
     zone: TimeZone,
-    key: SigningKey,
+    key: Live<SigningKey>,
     reader: Reader,
     history: History,
     first: Roster,
@@ -145,23 +159,32 @@ impl Sync<'_> {
         self.history =
             self.reader.complete(self.history.clone()).await.context("cannot fetch the history")?;
         let Self { args, zone, key, reader, history, first, wanted, complaint } = self;
-        let committee = history.committee_chain().newest();
+        let (committee, key) = (history.committee_chain().newest(), &key.get());
         ensure!(
             key.public() == history.committee_chain().last_fixed().terms().utility,
             AmendmentError::Unsigned
         );
         let registry = history.registry(first, u64::MAX);
         let known = wanted.as_ref().map(|(stamp, _)| *stamp);
+        let parse = |csv: &mut dyn Read| parse(csv, &registry, committee.schedule(), zone);
         let renew = async {
             let stamp = args.stamp()?;
             if known.is_some_and(|known| known == stamp || !args.follow) {
                 return Ok(None);
             }
-            let read = args.read(&registry, committee.schedule(), zone).await?;
-            if known.is_some() {
-                args.plan(&read, &registry, history, first, &[]).with_context(|| args.cannot_use())?;
-            }
-            anyhow::Ok(Some((stamp, read)))
+            let read = async {
+                if !args.follow {
+                    return parse(&mut File::open(&args.file)?);
+                }
+                let mut file = Copying::open(&args.file)?;
+                let read = parse(&mut file)?;
+                tokio::time::sleep(POLL_PAUSE).await;
+                ensure!(args.stamp()? == stamp, "it is being written; rename a whole file over it");
+                args.plan(&read, (&registry, history, first), &[], false)?;
+                file.keep();
+                Ok(read)
+            };
+            read.await.with_context(|| args.cannot_use()).map(|read| Some((stamp, read)))
         };
         let refusal = match renew.await {
             Ok(renewed) => {
@@ -169,8 +192,16 @@ impl Sync<'_> {
                 None
             }
             // One bad line must not cost every home whose swap falls due meanwhile its readings.
-            Err(error) if known.is_some() => Some(gridsum_cli::printable(&error)),
-            Err(error) => return Err(error),
+            Err(error) => {
+                if known.is_none() && args.follow {
+                    let copy = File::open(last_sound::path(&args.file)).ok();
+                    *wanted = copy.and_then(|mut copy| Some((Stamp::default(), parse(&mut copy).ok()?)));
+                }
+                if wanted.is_none() {
+                    return Err(error);
+                }
+                Some(gridsum_cli::printable(&error))
+            }
         };
         if let Some(why) = refusal.as_ref().filter(|_| refusal != *complaint) {
             eprintln!("error: {why}; going on with the file as it was before");
@@ -186,8 +217,12 @@ impl Sync<'_> {
         let ending =
             Overlaps::of(waiting.clone(), (history, &registry), |meter| at_once.contains(meter)).at_once;
         let urgent = Vec::from_iter(waiting.clone().filter(|row| ending.contains(&row.meter())));
-        let mut plan =
-            args.plan(wanted, &registry, history, first, &urgent).with_context(|| args.cannot_use())?;
+        let plan = args.plan(wanted, (&registry, history, first), &urgent, args.follow);
+        let mut plan = plan.with_context(|| args.cannot_use())?;
+        if !args.follow && !args.dry_run {
+            // It is older than this file.
+            let _ = std::fs::remove_file(last_sound::path(&args.file));
+        }
         plan.keep_remedies(waiting);
 
         let rows = plan.due.iter().chain(&plan.deferred).copied();
@@ -249,41 +284,16 @@ impl Args {
     }
 
     fn stamp(&self) -> anyhow::Result<Stamp> {
-        let stamp = self.file.metadata().and_then(|about| Ok((about.modified()?, about.len())));
-        stamp.with_context(|| self.cannot_use())
-    }
-
-    async fn read(
-        &self,
-        registry: &Registry<'_>,
-        schedule: &Schedule,
-        zone: &TimeZone,
-    ) -> anyhow::Result<WantedRoster> {
-        let stamp = self.stamp()?;
-        let interval_of = |time: Moment| {
-            let ms = u64::try_from(time.at(zone).as_millisecond()).ok();
-            ms.filter(|ms| *ms >= schedule.start(0)).map(|ms| under_way(schedule, ms))
-        };
-        let read = || WantedRoster::parse(File::open(&self.file)?, registry, interval_of);
-        let wanted = read().with_context(|| self.cannot_use())?;
-        if self.follow {
-            tokio::time::sleep(POLL_PAUSE).await;
-            ensure!(
-                self.stamp()? == stamp,
-                "{} is being written; rename a whole file over it",
-                self.file.display()
-            );
-        }
-        Ok(wanted)
+        let about = self.file.metadata().with_context(|| self.cannot_use())?;
+        Ok(Stamp { bytes: about.len(), inode: about.ino(), changed: (about.ctime(), about.ctime_nsec()) })
     }
 
     fn plan<'a>(
         &self,
         wanted: &'a WantedRoster,
-        registry: &Registry,
-        history: &History,
-        first: &Roster,
+        (registry, history, first): (&Registry, &History, &Roster),
         at_once: &[RowChange],
+        was_sound: bool,
     ) -> anyhow::Result<Plan<'a>> {
         let committee = history.committee_chain().newest();
         let (now, notice) = (under_way(committee.schedule(), now_ms()), committee.terms().notice_intervals);
@@ -308,7 +318,10 @@ impl Args {
             is_followed: self.follow,
             foresight: self.show_ahead.as_millis() as u64 / committee.schedule().interval_ms,
         };
-        let plan = Plan::new(wanted, registry, &situation)?;
+        let plan = match was_sound {
+            true => Plan::around_former_keys(wanted, registry, &situation)?,
+            false => Plan::new(wanted, registry, &situation)?,
+        };
         let absent = plan.due.iter().chain(&plan.deferred).filter(|row| !wanted.names(row.meter())).count();
         let usual = ABSENT_MIN.max(registry.sizes().values().sum::<u64>() / 100);
         ensure!(
@@ -318,6 +331,18 @@ impl Args {
         );
         Ok(plan)
     }
+}
+
+fn parse(
+    csv: impl Read,
+    registry: &Registry,
+    schedule: &Schedule,
+    zone: &TimeZone,
+) -> anyhow::Result<WantedRoster> {
+    WantedRoster::parse(csv, registry, |time: Moment| {
+        let ms = u64::try_from(time.at(zone).as_millisecond()).ok();
+        ms.filter(|ms| *ms >= schedule.start(0)).map(|ms| under_way(schedule, ms))
+    })
 }
 
 /// The interval that a moment lies in.
@@ -365,6 +390,7 @@ impl Account<'_> {
                  enrol it again with `gridsum roster change`",
                 self.start(date)
             ),
+            Miss::FormerKey => "its key has been replaced or removed since; export the file again".into(),
             Miss::Contradicted(plain, dated) => format!(
                 "line {plain} has no date, and differs from line {dated}, which was adopted; delete the one that is out of date"
             ),

@@ -61,6 +61,11 @@ impl Disownings {
         Self { data_dir: data_dir.into(), copy, accepted, earlier, waiting, is_saved: false }
     }
 
+    /// The meters that have been accepted.
+    pub fn accepted(&self) -> &Disowned {
+        &self.accepted
+    }
+
     /// Whether a mass waits.
     pub fn is_waiting(&self) -> bool {
         self.waiting.is_some()

@@ -137,7 +137,11 @@ impl Disowner {
     /// Holds the rosters against the register, if either has changed.
     fn check(&mut self, View { history, is_caught_up, terms, .. }: &View) {
         let place = history.next_place();
-        if let Some(read) = self.registers.try_iter().last() {
+        if let Some(mut read) = self.registers.try_iter().last() {
+            let checked = self.snapshot.iter().flat_map(|it| it.terms.values()).map(|it| &*it.disowned);
+            let disowned =
+                checked.chain([self.files.accepted()]).flat_map(|it| it.values().flatten().copied());
+            read.register = read.register.still_disowning(disowned).map_or(read.register, Arc::new);
             let is_same = |it: &Snapshot| it.seen == Some(place.sequence) && it.register == read.register;
             self.fresh = (!self.snapshot.as_ref().is_some_and(is_same)).then_some(read);
         }

@@ -5,6 +5,7 @@ use anyhow::{Context, ensure};
 use bytes::{Buf, Bytes};
 use futures::stream::{self, BoxStream, StreamExt};
 use gridsum_connect::access::Access;
+use gridsum_protocol::quoted::shown_url;
 use gridsum_register::Register;
 use std::io::{self, Read};
 use std::path::PathBuf;
@@ -46,9 +47,7 @@ impl RegisterSource {
             Self::File(path) => Register::read(path),
             Self::Url(url) => {
                 let register = Download::start(url).and_then(Register::parse);
-                // The URL's query is left out of the error, since it may hold a secret and the error is logged.
-                let shown = url.split_once('?').map_or(url.as_str(), |(path, _)| path);
-                register.with_context(|| format!("cannot use the register {shown}"))
+                register.with_context(|| format!("cannot use the register {}", shown_url(url)))
             }
         }
     }
@@ -113,7 +112,7 @@ mod tests {
     /// Reads a register from a server that gives this one response.
     fn read(response: &'static str) -> anyhow::Result<Register> {
         let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
-        let url = format!("http://{}/meters.csv?token=secret", listener.local_addr()?);
+        let url = format!("http://user:secret@{}/meters.csv?token=secret", listener.local_addr()?);
         std::thread::spawn(move || {
             let (mut stream, _) = listener.accept()?;
             let _ = stream.read(&mut [0; 4096])?;
@@ -123,7 +122,7 @@ mod tests {
     }
 
     #[test]
-    fn a_register_that_its_server_does_not_give_whole_is_an_error_that_hides_the_query() {
+    fn a_register_that_its_server_does_not_give_whole_is_an_error_that_hides_its_secrets() {
         let whole = read("HTTP/1.1 200 OK\r\ncontent-length: 23\r\n\r\nmeter,status\n7,removed\n").unwrap();
         assert_eq!(whole.confirms(RowChange::Remove(7)), Ok(()));
         for response in [

@@ -304,6 +304,7 @@ impl Registrar {
             overlaps: &Vec::from_iter(applied.run.iter().map(|it| it.overlap())),
             first: &first,
             adopted: &adopted,
+            adopted_overlaps: &Vec::from_iter(history.amendments().map(|it| it.overlap())),
             rule,
             approvals: &approvals,
             basis,
