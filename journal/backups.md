@@ -12,7 +12,7 @@ In a trial, the backup that the manual named lacked four files that a restore ne
 |---|---|
 | a passphrase, or a key on the machine | Whoever breaks in today could open old backups, and so undo every rotation. |
 | `age` | The usual choice, and its own program could open a backup. Its manifest names 41 dependencies, some optional, and the release build is over its budget. |
-| **HPKE from rustls and aws-lc** | RFC 9180, and compiled in already. Only gridsum opens the file, which is held in memory whole. |
+| **HPKE from rustls and aws-lc** | RFC 9180, and compiled in already. Only gridsum opens the file. |
 
 Anyone with a public key can seal a file, and root unpacks it. So the recipient is never printed, and has 32 random bytes that go into HPKE's `info`.
 
@@ -47,11 +47,46 @@ A week's trial restored a backup from before a rotation, and all seven had to ro
 | A timer, or a path unit. | They work only under systemd. |
 | **`gridsum backup --follow FOLDER`.** | Chosen. It looks every 2 s. Without `--follow` it does one step, for cron. |
 
-The backup's name ends in a digest of the secrets' names and sizes, and of the settings' times. So nothing is remembered, and a rotation gives two backups or more: with both epochs' keys, and then with the new ones alone.
-The objection to a timer still holds, so the unit starts only if its folder is a mount, and the command warns if that is on the keys' disk.
+A rotation gives two backups or more: with both epochs' keys, and then with the new ones alone.
+The objection to a timer still holds, so only a folder that is off the node's disks ends the alert. The unit's sandbox has not been run under systemd.
 
-Removing the older backup is the dangerous step. It comes after the new one is synced, and not at all if a key file is damaged, the adopted epoch's secrets are missing, or the folder has a later epoch's backup. A reviewer who did not write this found the last case: a node that was restored from an old copy would have destroyed the good one.
-The new backup cannot be read back, since the machine lacks the key. The unit's sandbox has not been run under systemd.
+## When an older backup goes
+
+Removing it is the dangerous step. At first that went by names and times, and testers found nine ways in which it lost the only copy of something, or kept a stale one. Now there is one rule: **an older backup goes only once a newer one is whole, restorable, in the same folder, sealed to root's key, and lacks nothing that the older has.**
+
+| word | how it is known |
+|---|---|
+| newer | A keyed digest of every file's path, mode and contents differs. The register and the participation record are left out. A file of over 1 MiB goes by its inode and the time of its last change. |
+| restorable | The keys, committee files, calendars' notes, roster, certificates, authority and anchor's key pass their checks, and the files are the same after that as the bytes that were sealed. |
+| whole | The name ends in a digest of the stored bytes. They are read back past the cache before any removal, at each start, whenever their size or times change, and hourly. |
+| lacks nothing | Format 3 begins with an *outline* that can be read without the key: digests of the secrets, of the authority's key and of each beginning of each file of settings, and the adopted committee's members. |
+
+Names count up, and only lower ones are removed. So even two machines that share an identity by mistake cannot remove each other's newest.
+
+| the newer one | the older stays |
+|---|---|
+| lacks secrets of an epoch that is not over | until it is over, with the alert |
+| has another first committee, other settings' place, or a committee with fewer than three of the older's members | for a person, with the alert. Every member signs a committee file, so an intruder with one key can invent no later epoch. |
+| lacks the authority's key | for a person, with the alert |
+| has lost a file of settings, or only its end | until the node erases secrets that the older has |
+
+The last row cannot be a refusal: deleting the last token leaves just such a file, and a restore must not bring that token back. Nor can it wait for a person, or plain use would keep erased secrets.
+
+| option | why not |
+|---|---|
+| Check every file, and refuse if one fails. | No check finds a file that is gone, or cut at a line. `ca-key.pem` may rightly be moved away. |
+| Always keep the last two. | The second change after the damage removes the sound one, and after a handover one of the two has erased secrets. |
+| Put what the outline has in the name, and keep format 2. | A reviewer preferred it. It would do for the epoch and the authority, each with a rule of its own, but a name has no room to tell a cut from an edit. |
+| Keep the outline on the node's machine. | The node's user may own every folder there, and it is lost in a restore. |
+
+A backup of format 2 has no outline. It goes by the epoch in its name, but stays if the recipient has changed since it was written.
+
+## Whose rights
+
+Root reads folders that the node's user owns, and with further workers that user owns settings too. The first idea was `O_NOFOLLOW` and a look at each file's owner. That misses a folder on the way, a path in a setting, and all that the node's own checks open by name.
+So a thread takes that user's effective ids for all such work, and the kernel judges. Root's own rights open only fixed names and what root's settings name, along paths that the user cannot alter. A restore writes below that user's folders in the same way.
+
+The recipient lies beside the first file of settings whose folder is root's alone. An earlier one moves there from the key folder at the first run, and one that turns up later and differs stops the backups. Where there is no such folder it stays among the keys, and only `--new-key` lets it differ from that of the newest backup. A backup to a single file has no such guard there.
 
 ## Format 2
 

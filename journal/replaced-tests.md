@@ -910,3 +910,7 @@ No limit, timing, workload or seed changed.
 | the simulator's anchor | One that is resumed with its memory keeps its run, as a real one does. That is stricter. |
 | every liar | It says that it is cold, which helps a restored node to the count. That is stricter for safety. Tests of liveness have absent operators too. |
 | those in the aggregator's `witnesses.rs` | A node in doubt is cold and may count. That is stricter. |
+
+## The tests of backups
+
+Their machine had text in place of certificates, and its folder for backups was on its own disk. Backups now check the first, and end no alert in the second, so it has real certificates and a folder in `/dev/shm`. One test backed up a node that had lost the adopted epoch's secrets, which a backup to a single file now refuses too, so it keeps them. `a_backup_of_format_1_opens_whole` became `backups_of_formats_1_and_2_open_whole`. The warning for a local folder is now asserted in `a_folder_on_the_nodes_own_disk_ends_no_alert_and_gets_nothing_once_it_has_been_elsewhere`. No assertion was dropped.

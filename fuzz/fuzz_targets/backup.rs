@@ -26,8 +26,7 @@ static SEALED: LazyLock<(Key, Vec<u8>)> = LazyLock::new(|| {
         let path = folder.path().join(name);
         std::fs::write(&path, text).map(|()| path).unwrap()
     };
-    let mut sealer =
-        Sealer::begin(&save("recipient", &recipient), &<[Entry; 2]>::default(), &mut file).unwrap();
+    let mut sealer = Sealer::begin(&recipient, b"outline", &[&Entry::default(); 2], &mut file).unwrap();
     (0..2).for_each(|_| sealer.add(&b"contents"[..]).unwrap());
     (Key::read(&save("key", &key)).unwrap(), file)
 });

@@ -10,7 +10,7 @@
 
 **Fix.** Before it seals, the backup checks each key against its committee file, and the roster against the first. The node checks its own roster with the public files, and mends it. It keeps the damaged file beside it.
 
-**Not covered.** Settings, certificates and the anchor's key are not checked, since each can be made again. Nor are the coalition keys of an unfinished ceremony, or a change that leaves a calendar's note readable.
+**Not covered.** The coalition keys of an unfinished ceremony are not checked, nor is a change that leaves a calendar's note readable. Certificates [came later](bug-backup-destroys-last-copy.md).
 
 **Tests.** `no_backup_is_made_of_a_damaged_key_or_committee_file`, `a_backup_takes_the_public_roster_if_the_operators_own_is_damaged` and `an_operators_own_roster_is_mended_from_a_public_copy`.
 

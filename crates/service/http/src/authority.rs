@@ -60,6 +60,18 @@ impl Authority {
         self.issue_for(self.hosts()?, days)
     }
 
+    /// Checks that the certificate is whole, and that the key, unless it is none, could renew a server's.
+    pub fn check(certificate: String, key: Option<Zeroizing<String>>) -> anyhow::Result<()> {
+        let (has_key, own) = (key.is_some(), Self { certificate, key: key.unwrap_or_default() });
+        x509_parser::parse_x509_certificate(&own.der()?)?;
+        if has_key && own.hosts().is_ok() {
+            own.issuer()?;
+        }
+        // Another tool may have made it, with a kind of key that is not issued with here.
+        ensure!(!has_key || own.key.contains("-----END "), "the authority's key is not a key in PEM");
+        Ok(())
+    }
+
     fn issue_for(&self, hosts: Vec<String>, days: u16) -> anyhow::Result<Issued> {
         let (mut params, now) = (CertificateParams::new(hosts)?, gridsum_os::clock::wall());
         // OpenSSL holds a common name that looks like a DNS name to the constraints, and an IP address does.

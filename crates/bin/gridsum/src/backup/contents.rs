@@ -3,21 +3,21 @@
 //! It has no data folder, since peers have that and an old one is worse than none. Nor has it the anchor's store, which
 //! must never go back in time with the node.
 
-use crate::backup::sealing::Sealer;
+use crate::backup::node::Node;
+use crate::backup::rights::Rights;
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_ceremony::{KeyFolder, files};
-use gridsum_node::{Config, Participation, check_keys, sound_roster};
+use gridsum_ceremony::files;
+use gridsum_node::Participation;
 use gridsum_os::files::folder_of;
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use zeroize::Zeroize;
 
 /// In the key folder.
 pub const APPROVALS: &str = "approved-rows";
+/// A private authority's certificate and key, beside the node's own key for TLS.
+pub const AUTHORITY: [&str; 2] = ["ca.pem", "ca-key.pem"];
 pub const UNSOUND: &str = "no node could serve from these files, so keep the older backups. To get a sound file from one, run \
                        `gridsum restore` with --root FOLDER";
 
@@ -50,78 +50,75 @@ pub enum Kind {
     Identity,
 }
 
-/// The files and folders that a backup holds.
-pub fn list(settings: &Path, config: &Config) -> anyhow::Result<BTreeMap<PathBuf, Kind>> {
-    let (folder, keys) = (folder_of(&config.key_file), KeyFolder::around(&config.key_file));
-    let mut found = files_in(folder, |name| !is_passing(name))?;
-    let unsigned = keys.unsigned_rotation_files();
-    found.retain(|file| !unsigned.contains(file));
-    for within in [folder.join(APPROVALS), keys.signed_calendars()].iter().filter(|it| it.exists()) {
-        found.extend(files_in(within, |name| !is_passing(name))?);
-    }
-    found.extend(files_in(folder_of(settings), is_setting)?);
-    found.extend(gridsum_http::inherited(settings));
-    if let Some(tls) = &config.tls {
-        found.extend(files_in(folder_of(&tls.key), |name| ["ca.pem", "ca-key.pem"].contains(&name))?);
-        found.extend([tls.certificate.clone(), tls.key.clone()]);
-    }
-    found.extend([config.committee.clone(), config.roster.clone()]);
-    found.extend(config.anchor.iter().filter_map(|anchor| anchor.key_file.clone()));
-    found.extend(config.spot_prices.clone().filter(|file| file.exists()));
+/// A file or a folder that a backup holds.
+pub struct Listed {
+    pub kind: Kind,
+    /// What it is opened with.
+    pub rights: Rights,
+    /// One that was only found in a folder is left out if the node cannot read it, since it is none of the node's.
+    pub is_needed: bool,
+}
 
-    let first = files::read_committee(&config.committee).context(UNSOUND)?;
-    let own = Participation::path(&config.key_file, &first, config.worker);
-    let records = files_in(folder_of(&own), |name| name.ends_with(".participation"))?;
-    let register = config.register.iter().map(PathBuf::from).filter(|file| file.exists());
-    // A later kind replaces an earlier one.
-    let kinds = (found.into_iter().map(|file| (file, Kind::File)))
-        .chain(records.iter().chain([&own]).map(|record| (Participation::restored_mark(record), Kind::Doubt)))
-        .chain(records.iter().map(|record| (record.clone(), Kind::Participation)))
-        .chain(register.map(|file| (file, Kind::Register)))
-        .chain([(keys.backup_note(), Kind::File), (settings.into(), Kind::Settings)])
-        .chain([(config.key_file.clone(), Kind::Identity)]);
+pub fn list(node: &Node, recipient: &Path) -> anyhow::Result<BTreeMap<PathBuf, Listed>> {
+    let Node { config, keys, settings, rights, .. } = node;
     let mut all = BTreeMap::new();
-    for (file, kind) in kinds {
-        let file = from_the_root(&file)?;
-        all.extend(file.ancestors().skip(1).map(|folder| (folder.to_owned(), Kind::Folder)));
-        all.insert(file, kind);
+    // A later kind replaces an earlier one.
+    let mut add = |file: &Path, kind, rights: Rights, is_needed| {
+        let file = rights.run(|| from_the_root(file))?;
+        for folder in file.ancestors().skip(1) {
+            all.entry(folder.into()).or_insert(Listed { kind: Kind::Folder, rights, is_needed: true });
+        }
+        all.insert(file, Listed { kind, rights, is_needed });
+        anyhow::Ok(())
+    };
+    let (found, records, own) = rights.run(|| {
+        let folder = folder_of(&config.key_file);
+        let (mut found, unsigned) =
+            (files_in(folder, |name| !is_passing(name))?, keys.unsigned_rotation_files());
+        found.retain(|file| !unsigned.contains(file));
+        for within in [folder.join(APPROVALS), keys.signed_calendars()].iter().filter(|it| it.exists()) {
+            found.extend(files_in(within, |name| !is_passing(name))?);
+        }
+        let first = files::read_committee(&config.committee).context(UNSOUND)?;
+        let own = Participation::path(&config.key_file, &first, config.worker);
+        Ok((found, files_in(folder_of(&own), |name| name.ends_with(".participation"))?, own))
+    })?;
+    found.iter().try_for_each(|file| add(file, Kind::File, *rights, false))?;
+    // These names are fixed, so the node's user has a say only if it can write on the way to them.
+    let beside = |file: &Path, is_wanted: fn(&str) -> bool| {
+        rights.at(folder_of(file)).run(|| files_in(folder_of(file), is_wanted))
+    };
+    for file in beside(&settings[0], is_setting)? {
+        add(&file, Kind::File, rights.at(&file), false)?;
     }
+    let mut named = Vec::from_iter(settings[1..].iter().chain([&config.committee, &config.roster]).cloned());
+    if let Some(tls) = &config.tls {
+        for file in beside(&tls.key, |name| AUTHORITY.contains(&name))? {
+            add(&file, Kind::File, rights.at(&file), true)?;
+        }
+        named.extend([tls.certificate.clone(), tls.key.clone()]);
+    }
+    named.extend(config.spot_prices.clone().filter(|file| file.exists()));
+    named.iter().try_for_each(|file| add(file, Kind::File, node.rights_for(file), true))?;
+    // A file in the key folder may name it.
+    for file in config.anchor.iter().flat_map(|anchor| &anchor.key_file) {
+        add(file, Kind::File, *rights, true)?;
+    }
+    add(recipient, Kind::File, rights.at(recipient), true)?;
+    for record in records.iter().chain([&own]) {
+        add(&Participation::restored_mark(record), Kind::Doubt, *rights, true)?;
+    }
+    records.iter().try_for_each(|record| add(record, Kind::Participation, *rights, true))?;
+    for file in config.register.iter().map(Path::new).filter(|file| file.is_file()) {
+        add(file, Kind::Register, node.rights_for(file), true)?;
+    }
+    add(&keys.backup_note(), Kind::File, *rights, true)?;
+    add(&settings[0], Kind::Settings, rights.at(&settings[0]), true)?;
+    add(&config.key_file, Kind::Identity, *rights, true)?;
     Ok(all)
 }
 
-/// Writes a backup, and returns the files that it holds. `held` is the note that says which secrets are backed up.
-pub fn seal(settings: &Path, config: &Config, held: &str, out: impl Write) -> anyhow::Result<Vec<PathBuf>> {
-    let note = from_the_root(&KeyFolder::around(&config.key_file).backup_note())?;
-    let (node, roster) = (config.key_file.metadata()?, from_the_root(&config.roster)?);
-    let describe = |path: &Path, kind| {
-        let about = if kind == Kind::Doubt || path == note { node.clone() } else { path.metadata()? };
-        let is_nodes =
-            [(about.uid(), node.uid()), (about.gid(), node.gid())].map(|(it, node)| it == node && it != 0);
-        let path = path.to_str().context("its name is not UTF-8")?.into();
-        anyhow::Ok(Entry { kind, path, mode: about.mode() & 0o1777, is_nodes, bytes: Vec::new() })
-    };
-    let cannot_read = |path: &Path| format!("cannot read {}; run this as root", path.display());
-    let all = list(settings, config)?;
-    let entries = all.iter().map(|(path, kind)| describe(path, *kind).with_context(|| cannot_read(path)));
-    let mut entries = entries.collect::<anyhow::Result<Vec<_>>>()?;
-    entries.sort_by_key(|entry| entry.kind);
-
-    let first = files::read_committee(&config.committee).context(UNSOUND)?;
-    let mut sealer = Sealer::begin(&crate::backup::recipient(config), &entries, out)?;
-    for (path, kind) in entries.iter().map(|entry| (Path::new(&entry.path), entry.kind)) {
-        match kind {
-            Kind::Folder | Kind::Doubt => sealer.add(std::io::empty()),
-            _ if path == note => sealer.add(held.as_bytes()),
-            _ if path == roster => sealer.add(sound_roster(config, &first).context(UNSOUND)?),
-            _ => sealer.add(File::open(path).with_context(|| cannot_read(path))?),
-        }
-        .with_context(|| format!("at {}", path.display()))?;
-    }
-    check_keys(config, &first).context(UNSOUND)?;
-    Ok(entries.iter().filter(|it| it.kind != Kind::Folder).map(|it| it.path.as_str().into()).collect())
-}
-
-pub fn is_setting(name: &str) -> bool {
+fn is_setting(name: &str) -> bool {
     [".toml", ".env", ".pem"].iter().any(|end| name.ends_with(end))
 }
 
@@ -143,7 +140,7 @@ pub fn files_in(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> anyhow::Resu
 }
 
 /// A link is kept as the file that it leads to, under the name by which the settings know it.
-fn from_the_root(file: &Path) -> anyhow::Result<PathBuf> {
+pub fn from_the_root(file: &Path) -> anyhow::Result<PathBuf> {
     let file = std::path::absolute(file)?;
     match file.file_name().filter(|_| file.components().any(|it| it == Component::ParentDir)) {
         Some(name) => Ok(folder_of(&file).canonicalize()?.join(name)),

@@ -1,6 +1,7 @@
 //! Puts a backup's files back. It destroys none that it finds, and can be run again if it is cut short.
 
 use crate::backup::contents::{APPROVALS, Entry, Kind};
+use crate::backup::rights::Rights;
 use crate::backup::sealing::{self, Key, Opener};
 use anyhow::{Context, ensure};
 use gridsum_ceremony::KeyFolder;
@@ -47,7 +48,8 @@ pub fn restore(backup: &Path, key: &Path, root: Option<&Path>) -> anyhow::Result
     );
     // The node's user is whoever owns its folder here.
     let node = key_file.ancestors().find_map(|folder| folder.metadata().ok()).map(|it| [it.uid(), it.gid()]);
-    let node = node.filter(|_| rustix::process::geteuid().is_root());
+    let rights = Rights(Rights::of(&key_file).0.filter(|_| root.is_none()));
+    let node = rights.0.or(node).filter(|_| rustix::process::geteuid().is_root());
     ensure!(
         root.is_some() || !identity.is_nodes[0] || node.is_none_or(|[user, _]| user != 0),
         "no folder above {} belongs to the node's user; install the package first, which makes both",
@@ -63,16 +65,20 @@ pub fn restore(backup: &Path, key: &Path, root: Option<&Path>) -> anyhow::Result
         } else if path == keys.standing_file() {
             path = restored.old_standing_file.insert(path.with_added_extension("old")).clone();
         } else if entry.kind == Kind::Identity {
-            restored.old_committees = keys.suspend_approvals()?;
+            restored.old_committees = rights.run(|| keys.suspend_approvals())?;
         }
-        let mut put = || {
+        let put = || {
             let Some(mut draft) = restored.make_way(entry, path.clone(), digest, node)? else {
                 return opener.contents(entry, io::sink());
             };
             opener.contents(entry, &mut draft)?;
             anyhow::Ok(draft.create()?)
         };
-        put().with_context(|| format!("cannot write {}", path.display()))?;
+        // That user may have left links in its folders.
+        let is_nodes = Rights::of(folder_of(&path)).0.map(|[user, _]| user) == rights.0.map(|[user, _]| user);
+        Rights(rights.0.filter(|_| is_nodes))
+            .run(put)
+            .with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(restored)
 }
@@ -87,7 +93,7 @@ fn open(backup: &Path, key: &Path) -> anyhow::Result<(Opener<File>, Vec<Entry>, 
             .context("cannot keep it in a temporary file; give a file in place of a pipe")?;
         file.rewind()?;
     }
-    sealing::is_format_1(&file)?;
+    sealing::format_of(&file)?;
     let key = Key::read(key)?;
     let begin = || {
         (&file).rewind()?;

@@ -1,7 +1,7 @@
 //! `gridsum backup` and `gridsum restore`.
 
-use crate::backup::{Renewed, Restored};
-use anstream::println;
+use crate::backup::{Folder, Loss, Renewed, Restored};
+use gridsum_cli::{eprintln, println};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -10,7 +10,7 @@ use std::time::Duration;
 /// For whoever has just made a later epoch's keys.
 pub const ADVICE: &str = "Unless gridsum-backup runs: once the new epoch has begun, run `gridsum backup`, and destroy every older \
                           backup. Those keep the keys that the node then erases.";
-/// How often `--follow` looks for a change, and how long it waits after a failure.
+/// How often `--follow` looks for a change, and how long it waits at most after failures.
 const PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 
 #[derive(clap::Args)]
@@ -53,12 +53,15 @@ pub fn run(Args { out, follow, config, new_key, json }: Args) -> anyhow::Result<
         "{} exists; give a new name, and destroy that once this is stored",
         out.display()
     );
-    if let Some(key) = new_key {
-        crate::backup::new_key(&config, &key)?;
+    if follow {
+        gridsum_cli::never_wait_for_output()?;
+    }
+    if let Some(key) = &new_key {
+        crate::backup::new_key(&config, key)?;
         eprintln!("Made {}. No backup can be restored without it. Move it off this machine.", key.display());
     }
     if out.is_dir() {
-        return renew(&config, &out, follow, json);
+        return renew(&config, Folder::new(&out, new_key.is_some()), follow, json);
     }
     let files = crate::backup::back_up(&config, &out)?;
     if json {
@@ -74,38 +77,54 @@ pub fn run(Args { out, follow, config, new_key, json }: Args) -> anyhow::Result<
 }
 
 /// Only the first failure ends it, so that a mistake shows when it is started.
-fn renew(config: &Path, folder: &Path, follow: bool, json: bool) -> anyhow::Result<ExitCode> {
-    let tell = |Renewed { backup, files, removed, .. }: &Renewed| match files {
-        _ if json => println!("{}", json!({ "backup": backup, "files": files, "removed": removed })),
-        Some(files) => println!(
-            "Wrote {}, with {} files, and removed {} older.",
-            backup.display(),
-            files.len(),
-            removed.len()
-        ),
-        None => println!("{} has the present keys and settings.", backup.display()),
-    };
-    let first = crate::backup::renew(config, folder)?;
-    tell(&first);
-    if first.is_on_the_keys_disk {
-        eprintln!(
-            "warning: {} is on the same disk as the keys; mount another machine's folder there",
-            folder.display()
-        );
-    }
+fn renew(config: &Path, mut folder: Folder, follow: bool, json: bool) -> anyhow::Result<ExitCode> {
+    let mut last = folder.renew(config)?;
+    tell(&last, json);
+    let mut pause = PAUSES[0];
     if !follow {
         return Ok(ExitCode::SUCCESS);
     }
-    let mut has_failed = false;
     loop {
-        std::thread::sleep(PAUSES[usize::from(has_failed)]);
-        let renewed = crate::backup::renew(config, folder);
-        match &renewed {
-            Ok(renewed) if renewed.files.is_some() || has_failed => tell(renewed),
-            Ok(_) => {}
-            Err(error) => eprintln!("error: {}; the older backup stays", gridsum_cli::printable(error)),
+        std::thread::sleep(pause);
+        match folder.renew(config) {
+            Ok(renewed) => {
+                let is_news =
+                    renewed.files.is_some() || !renewed.removed.is_empty() || renewed.kept != last.kept;
+                if is_news || pause != PAUSES[0] {
+                    tell(&renewed, json);
+                }
+                (last, pause) = (renewed, PAUSES[0]);
+            }
+            Err(error) => {
+                eprintln!("error: {}; the older backup stays", gridsum_cli::printable(&error));
+                pause = PAUSES[1].min(2 * pause);
+            }
         }
-        has_failed = renewed.is_err();
+    }
+}
+
+fn tell(Renewed { backup, files, removed, kept, is_on_the_nodes_disk }: &Renewed, json: bool) {
+    let (name, count) = (backup.display(), removed.len());
+    match files {
+        _ if json => {
+            let kept = Vec::from_iter(kept.iter().map(|(file, _)| file));
+            println!("{}", json!({ "backup": backup, "files": files, "removed": removed, "kept": kept }))
+        }
+        Some(files) => println!("Wrote {name}, with {} files, and removed {count} older.", files.len()),
+        None => println!("{name} has the present keys and settings."),
+    }
+    for (file, loss) in kept {
+        let advice = match loss {
+            Loss::Setting => "It goes by itself once the node erases old secrets",
+            _ => "Take what is missing from a trial restore. If all is as you want it, remove that backup",
+        };
+        eprintln!("warning: {} stays too, since {loss}. {advice}.", file.display());
+    }
+    if *is_on_the_nodes_disk {
+        eprintln!(
+            "warning: {} is on the same disk as the keys or the system, and ends no alert; mount another machine's folder there",
+            gridsum_os::files::folder_of(backup).display()
+        );
     }
 }
 

@@ -1,5 +1,7 @@
 //! `gridsum backup` and `gridsum restore`, on files alone. `examples/daily-work/backup.sh` restores a running node.
 
+mod replacing;
+
 use crate::gridsum;
 use gridsum_ceremony::{KeyFolder, files};
 use gridsum_fixtures::process::{Guarded, expect};
@@ -13,10 +15,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
-const KEPT: [&str; 8] = [
-    "etc/tls/certificate.pem",
-    "etc/tls/key.pem",
-    "etc/tls/ca-key.pem",
+const KEPT: [&str; 5] = [
     "etc/authorities.pem",
     "lib/keys/anchor.key",
     "lib/keys/calendars/96",
@@ -35,7 +34,14 @@ const LEFT_OUT: [&str; 9] = [
     "lib/keys/epoch-2-contribution.public",
 ];
 /// These are kept too, but only if they are sound.
-const CHECKED: [&str; 2] = ["lib/roster.bin", "lib/keys/epoch-1-00.key"];
+const CHECKED: [&str; 6] = [
+    "etc/tls/certificate.pem",
+    "etc/tls/key.pem",
+    "etc/tls/ca-key.pem",
+    "etc/tls/ca.pem",
+    "lib/roster.bin",
+    "lib/keys/epoch-1-00.key",
+];
 const RECORD: &str = "lib/keys/worker-0-00.participation";
 const SETTINGS: &str = "inherit = '../lib/ceremony.toml'\ncommittee = '../lib/committee.toml'\nroster = '../lib/roster.bin'
 key_file = '../lib/keys/operator.key'\ndata_dir = '../lib/data'\nlisten = '127.0.0.1:0'\npeer_listen = '127.0.0.1:0'
@@ -61,6 +67,7 @@ impl Machine {
         it.write("lib/committee.toml", &it.1.sign().unwrap().to_toml());
         it.write("lib/ceremony.toml", "threads = 2");
         it.write("etc/node.toml", SETTINGS);
+        it.run(0, "certificate --host 127.0.0.1 --out etc/tls", "");
         fs::set_permissions(it.path("etc/tls/key.pem"), fs::Permissions::from_mode(0o640)).unwrap();
         it.run(3, "backup first", "add --new-key FILE");
         it.run(0, "backup first --new-key key", "destroy older backups");
@@ -99,6 +106,21 @@ impl Machine {
 
     fn keys(&self) -> KeyFolder {
         KeyFolder::around(self.path("lib/keys/operator.key"))
+    }
+
+    /// Makes `vault` a folder on other storage, for as long as the result lasts.
+    fn mount(&self) -> tempfile::TempDir {
+        let storage = tempfile::tempdir_in("/dev/shm").unwrap();
+        std::os::unix::fs::symlink(&storage, self.path("vault")).map(|()| storage).unwrap()
+    }
+
+    /// Where what backups are sealed to is kept.
+    fn recipient(&self) -> &'static str {
+        if rustix::process::geteuid().is_root() {
+            "etc/backup.recipient"
+        } else {
+            "lib/keys/backup.recipient"
+        }
     }
 
     fn lose(&self) {
@@ -157,7 +179,7 @@ fn nothing_is_written_from_a_damaged_backup_with_a_wrong_key_or_over_a_node() {
     it.run(3, "restore first --key second", "--key must be the file");
     it.run(3, "restore key --key first", "did not write it");
     let whole = fs::read(it.path("first")).unwrap();
-    for at in [0, 15, 20, 60, whole.len() - 1] {
+    for at in [0, 15, 20, 60, whole.len() / 2, whole.len() - 1] {
         let mut flipped = whole.clone();
         flipped[at] ^= 2;
         for bytes in [&flipped[..], &whole[..at]] {
@@ -185,13 +207,14 @@ fn a_backup_is_outdated_when_secrets_come_and_again_when_old_ones_are_erased() {
 #[test]
 fn a_folder_that_is_followed_has_just_the_backup_of_the_present_keys() {
     let mut it = Machine::new();
+    let _storage = it.mount();
     it.write("vault/another.backup", "another worker's");
     let own = || {
         let names =
             fs::read_dir(it.path("vault")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
         Vec::from_iter(names.filter(|name| name != "another.backup"))
     };
-    it.run(0, "backup vault", "on the same disk as the keys");
+    it.run(0, "backup vault", "removed 0 older");
     let first = own();
     it.write(RECORD, "another interval");
     it.run(0, "backup vault", "has the present keys");
@@ -243,20 +266,28 @@ fn a_long_file_comes_back_whole_and_no_piece_of_it_can_be_dropped_or_moved() {
     assert!(it.read("etc/register.csv.old") == Some(register));
 }
 
-/// cc2582cd wrote it, of a [`Machine`] in `/tmp/node`.
+/// cc2582cd and d9c22dcf wrote them, with one key, of a [`Machine`] in `/tmp/node` that had no real certificates.
 #[test]
-fn a_backup_of_format_1_opens_whole() {
-    let (it, stored) = (Machine::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/format-1"));
-    it.run(0, &format!("restore {stored}.backup --key {stored}.key --root old"), "now holds your keys");
-    KEPT.iter().for_each(|name| {
-        assert_eq!(it.read(&format!("old/tmp/node/{name}")), Some(format!("secret {name}")))
-    });
-    it.run(0, "backup second --config old/tmp/node/etc/node.toml", "");
+fn backups_of_formats_1_and_2_open_whole() {
+    let stored = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/format");
+    for format in [1, 2] {
+        let (it, key) = (Machine::new(), format!("--key {stored}-1.key"));
+        it.run(0, &format!("restore {stored}-{format}.backup {key} --root old"), "now holds your keys");
+        KEPT.iter().chain(&CHECKED[..3]).for_each(|name| {
+            assert_eq!(it.read(&format!("old/tmp/node/{name}")), Some(format!("secret {name}")))
+        });
+        // Its recipient is in the key folder, and goes on serving.
+        fs::remove_dir_all(it.path("old/tmp/node/etc/tls")).unwrap();
+        fs::rename(it.path("etc/tls"), it.path("old/tmp/node/etc/tls")).unwrap();
+        it.run(0, "backup second --config old/tmp/node/etc/node.toml", "");
+        it.run(0, &format!("restore second {key} --root new"), "");
+    }
 }
 
 #[test]
 fn a_new_key_that_was_not_put_in_use_is_never_taken_for_the_present_one() {
-    let (it, recipient) = (Machine::new(), "lib/keys/backup.recipient");
+    let it = Machine::new();
+    let recipient = it.recipient();
     fs::rename(it.path(recipient), it.path("aside")).unwrap();
     fs::create_dir(it.path(recipient)).unwrap();
     it.run(3, "backup second --new-key new", "backup.recipient");
@@ -271,7 +302,8 @@ fn a_new_key_that_was_not_put_in_use_is_never_taken_for_the_present_one() {
 
 #[test]
 fn no_backup_is_sealed_to_a_damaged_recipient() {
-    let (it, recipient) = (Machine::new(), "lib/keys/backup.recipient");
+    let it = Machine::new();
+    let recipient = it.recipient();
     let sound = it.read(recipient).unwrap();
     let (label, digits) = sound.split_once(':').unwrap();
     it.write(recipient, &format!("{label}:{}{}", u8::from(digits.starts_with('0')), &digits[1..]));
@@ -340,6 +372,7 @@ fn a_restore_puts_no_approval_in_use_that_may_have_been_taken_back() {
     let (adopted, _) = it.approve_next();
     it.keys().note_adopted(&adopted).unwrap();
     let (next, _) = it.approve_next();
+    it.keys().keep_secrets(adopted.terms(), &it.1.operators[0]).unwrap();
     it.write("lib/keys/calendar.toml", "withdrawn");
     it.run(0, "backup second", "");
     it.lose();
@@ -380,6 +413,7 @@ fn rows_that_were_approved_and_adopted_take_nothing_of_the_allowance_after_a_res
         let case = Case {
             first: &first,
             adopted: &[&adopted],
+            adopted_overlaps: &[Overlap::None],
             ending_overlaps: &Default::default(),
             overlaps: &[Overlap::ForANotice],
             rule: it.1.terms.rule(),
