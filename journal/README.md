@@ -113,6 +113,8 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Readings from Home Assistant](home-assistant.md): telling a frozen sensor from a quiet home.
 - [Real inputs](real-inputs.md): real meters' telegrams, and real people's files.
 - [A steady pace](steady-pace.md): samples that do not follow the load, and homes that use nothing.
+- [The moment of sending](the-moment-of-sending.md), by the committee, the source and the link.
+- [Values that are read once, and success that is not checked](read-once-and-unchecked-success-in-meters.md): a search of the meter and the auditor.
 - [Input that has waited](backlogs.md).
 - [A meter's clocks](meter-clocks.md): restarts, held-up telegrams, and a clock that is wrong for a moment.
 - [One core for every meter](meter-core.md): no second signature on flash that fails, and handovers in datagrams.

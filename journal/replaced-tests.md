@@ -914,3 +914,13 @@ No limit, timing, workload or seed changed.
 ## The tests of backups
 
 Their machine had text in place of certificates, and its folder for backups was on its own disk. Backups now check the first, and end no alert in the second, so it has real certificates and a folder in `/dev/shm`. One test backed up a node that had lost the adopted epoch's secrets, which a backup to a single file now refuses too, so it keeps them. `a_backup_of_format_1_opens_whole` became `backups_of_formats_1_and_2_open_whole`. The warning for a local folder is now asserted in `a_folder_on_the_nodes_own_disk_ends_no_alert_and_gets_nothing_once_it_has_been_elsewhere`. No assertion was dropped.
+
+## The meter's limits that were opened again
+
+| test | change |
+|---|---|
+| the pins of submit-drops-next-reading, idle-restart-shows-load and slow-register-shows-load | Each now demands the right outcome, and is expected to fail. The half of the second that is fixed passes. The killed `submit` may now send the next reading, but not call it saved unless it does. |
+| `a_meter_with_no_sign_of_life_of_its_own_is_refused_for_good_once_it_has_stood_still`, `a_new_meter_with_no_sign_of_life_is_refused_whatever_its_load` | One test has both their cases, and demands that the busy home is refused at once too. |
+| `a_low_and_wavering_load_is_sampled_every_second_with_no_clock` | Deleted with the signs of life that it tested. |
+| `a_power_failure_or_an_outage_sensor_interrupts_the_samples` | An unusable sensor now interrupts before the complaint, and an `unknown` count is 0. It gained two cases. |
+| the lab's later ceremonies | `for-meters.toml` had to be the last committee's, which was the bug. It may be one further back, and a test of the ceremony says when. |

@@ -209,7 +209,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
 - [mesh-without-quiet-time](bug-mesh-without-quiet-time.md): a full mesh whose timetable has no quiet time loses readings to a rotation.
 - [old-receipts-wait-for-quiet-time](bug-old-receipts-wait-for-quiet-time.md): after an outage of over an interval, old receipts come minutes after their totals.
-- [undecided-interval-blocks-older-receipts](bug-undecided-interval-blocks-older-receipts.md): while one interval stays undecided, a meter fetches no receipt for an earlier one.
 - [unmarked-late-upload](bug-unmarked-late-upload.md): a node that stood still counts a late upload that does not say so.
 - [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
 
@@ -248,8 +247,8 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [former-key-takes-waiting-place](bug-former-key-takes-waiting-place.md): in a stall, a former key's report kept out the report to the announced committee.
 - [full-cell-needs-right-clock](bug-full-cell-needs-right-clock.md): on a full link behind a gateway, a slow clock made a meter late.
 - [full-mesh-needs-late-cutoff](bug-full-mesh-needs-late-cutoff.md): a full mesh loses readings, or has late totals.
-- [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [gateway-clock-fails-tls](bug-gateway-clock-fails-tls.md): a gateway whose clock is outside the operators' certificates loses every reading.
+- [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
 - [gateway-wait-passes-cutoff](bug-gateway-wait-passes-cutoff.md): a meter obeyed its gateway's wait until after the cutoff.
 - [guess-drops-waiting-report](bug-guess-drops-waiting-report.md): a liar's wrong ticket made nodes drop a report that they had kept on time.
@@ -264,6 +263,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [liars-choose-round-trip](bug-liars-choose-round-trip.md): liars lengthened their own turns by answering late.
 - [list-open-by-udp](bug-list-open-by-udp.md): a stranger learnt who had reported, though readers needed tokens.
 - [long-busy-delays-receipt](bug-long-busy-delays-receipt.md): overloaded nodes keep a direct meter from its receipt for over a minute.
+- [mailbox-hides-reading](bug-mailbox-hides-reading.md): a polled meter kept its reading from the head-end for half of the cutoff.
 - [mesh-stays-full](bug-mesh-stays-full.md): a mesh that was owed two intervals' receipts stayed full for ten minutes.
 - [mesh-with-little-quiet-time](bug-mesh-with-little-quiet-time.md): a mesh with short intervals or a late cutoff can still lose readings in a partition.
 - [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
@@ -308,6 +308,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [tokens-by-number-miss-newcomers](bug-tokens-by-number-miss-newcomers.md): by the guide, a new gateway bound newcomers' tokens to the operators that they had replaced.
 - [tokens-guides-unchanged](bug-tokens-guides-unchanged.md): the guides still named a gateway's tokens by number.
 - [unchecked-reports-crowded-out](bug-unchecked-reports-crowded-out.md): a flood kept out reports whose tickets could not be checked yet.
+- [undecided-interval-blocks-older-receipts](bug-undecided-interval-blocks-older-receipts.md): while one interval stayed undecided, a meter fetched no receipt for an earlier one.
 - [unread-requests-fill-node](bug-unread-requests-fill-node.md): a burst of requests was read before any was handled.
 - [untold-meters-fill-link](bug-untold-meters-fill-link.md): meters that are not told of their thin link can fill it for good.
 - [unusable-key-moves-deadline](bug-unusable-key-moves-deadline.md): forgeries in the name of a meter that has no pads held up every node.
@@ -323,19 +324,18 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Open
 
+- [idle-restart-shows-load](bug-idle-restart-shows-load.md): a restart just after an idle interval can show one bit of the load.
+- [slow-register-shows-load](bug-slow-register-shows-load.md): a register that is updated every few minutes is read only under a low load.
 - [unseen-outage](bug-unseen-outage.md): a meter that is not told of an outage still signs 0 Wh.
+- [untold-pace-shows-load](bug-untold-pace-shows-load.md): firmware that samples at each change shows the load.
 
 ### Limits
 
 - [bad-digit-takes-neighbour](bug-bad-digit-takes-neighbour.md): a damaged digit without a checksum costs a sound telegram too.
-- [home-assistant-without-life](bug-home-assistant-without-life.md): with Home Assistant and no sign of life, a sound meter stops for good.
-- [idle-restart-shows-load](bug-idle-restart-shows-load.md): a restart just after an idle interval shows one bit of the load.
 - [last-digit](bug-last-digit.md): among meters that count in tens, a total ends in one home's last digit.
-- [slow-register-shows-load](bug-slow-register-shows-load.md): a register that is updated every few minutes is read only under a low load.
 - [slow-sensors-lose-minutes](bug-slow-sensors-lose-minutes.md): slow sensors of Home Assistant lose readings of one minute.
 - [steps-found-late](bug-steps-found-late.md): a coarse register with an odd offset is found out only as its load changes.
 - [uncontradicted-sample](bug-uncontradicted-sample.md): a wrong sample is believed if a real home could have given it.
-- [untold-pace-shows-load](bug-untold-pace-shows-load.md): samples at each change show the load, unless the meter is told of them.
 
 ### Fixed
 
@@ -354,6 +354,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [float-sensor-called-frozen](bug-float-sensor-called-frozen.md): a sensor that is a 32-bit float was taken for a frozen one.
 - [fractional-steps](bug-fractional-steps.md): a coarse register whose step is no whole number of Wh passed as cover.
 - [hang-moves-boundary](bug-hang-moves-boundary.md): a hang of Home Assistant moved a boundary by twice the tolerance.
+- [home-assistant-without-life](bug-home-assistant-without-life.md): with Home Assistant and no sign of life, a meter stopped when its load was first low.
 - [hourly-register](bug-hourly-register.md): a register that moved hourly gave 0, 0, 0 and the whole hour.
 - [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
 - [leap-beside-power](bug-leap-beside-power.md): a leap that the same telegrams' power contradicted became a reading.
@@ -366,6 +367,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
 - [offset-steps](bug-offset-steps.md): a coarse register with an odd offset passed as cover.
 - [outage-during-restart](bug-outage-during-restart.md): a power failure that was counted during a restart went unseen.
+- [outage-sensor-unread](bug-outage-sensor-unread.md): a meter that was told of an outage did not hear it.
 - [overlapping-rows-pass-for-fall](bug-overlapping-rows-pass-for-fall.md): rows that are given again can pass for a register that fell.
 - [pause-signs-stale-row](bug-pause-signs-stale-row.md): after a pause, a meter signed a reading from a row that had waited in the pipe.
 - [power-blames-working-register](bug-power-blames-working-register.md): the watch on the power silenced four kinds of honest meter.
@@ -397,13 +399,13 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [misdated-report-meets-stall](bug-misdated-report-meets-stall.md): a misdated report that leaves after its cutoff can count, beside a liar and a stall.
+- [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
 
 ### Limits
 
 - [restored-meter-signs-twice](bug-restored-meter-signs-twice.md): a meter that is restored across a boot can sign twice.
 - [slightly-early-reading](bug-slightly-early-reading.md): a reading can be shifted by a tenth of an interval.
 - [sparse-readings-never-age](bug-sparse-readings-never-age.md): readings that are over a day apart outlast `--keep-days`.
-- [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
 
 ### Fixed
 
@@ -446,6 +448,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [open-overflows-stack](bug-open-overflows-stack.md): the Cortex-M4's firmware reset as it opened its meter.
 - [pads-derived-once](bug-pads-derived-once.md): one fault in deriving a pad can open a meter's readings.
 - [power-cut-keeps-false-intervals](bug-power-cut-keeps-false-intervals.md): a power cut kept a meter from taking back what retired keys had spent.
+- [replaced-reading-called-saved](bug-replaced-reading-called-saved.md): `submit` said `saved` of a value that was not counted.
 - [request-keeps-readings](bug-request-keeps-readings.md): a meter behind a head-end kept its readings for a year.
 - [retired-keys-date-reading](bug-retired-keys-date-reading.md): what three retired keys had dated stayed dated after the handover.
 - [rolled-back-records](bug-rolled-back-records.md): a meter whose folder was restored could sign twice.
@@ -567,7 +570,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Open
 
-- [announced-file-loses-readings](bug-announced-file-loses-readings.md): a meter that is given a ceremony's new committee file too soon loses its readings.
+- [announced-file-loses-readings](bug-announced-file-loses-readings.md): firmware that is given a ceremony's new committee file too soon loses its readings.
 - [last-meter-misses-handover](bug-last-meter-misses-handover.md): on a thin cell, the last meter can follow a handover one interval late.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md): one newcomer can keep its handover waiting.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md): six operators cannot renew the keys without the seventh.
@@ -589,6 +592,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [dropped-worker-never-retires](bug-dropped-worker-never-retires.md): a dropped worker that had fallen behind kept its secrets.
 - [early-file-fails-by-http](bug-early-file-fails-by-http.md): by HTTP, a meter does not find its committee's predecessor.
 - [few-witnesses-strand-meters](bug-few-witnesses-strand-meters.md): a meter never followed a handover that only one or two operators still served.
+- [for-meters-names-announced-committee](bug-for-meters-names-announced-committee.md): the file for new meters could itself be too early.
 - [forged-time-hurries-rival](bug-forged-time-hurries-rival.md): on a slow link, times that do not verify let a gateway outrun the operators.
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
 - [handover-leaves-newcomer](bug-handover-leaves-newcomer.md): a handover did not wait for its newcomer.
@@ -603,6 +607,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [liar-spoils-next-authority](bug-liar-spoils-next-authority.md): a liar's part of the file of authorities could hide its neighbour's.
 - [liars-first-turns](bug-liars-first-turns.md): a meter that has little time to spare for catching up loses it to the liars' first turns.
 - [liars-slow-catching-up](bug-liars-slow-catching-up.md): two liars made a meter late that had slept through many rotations.
+- [meter-keeps-first-cutoff](bug-meter-keeps-first-cutoff.md): after a ceremony shortened the cutoff, meters lost every reading.
 - [missed-handover-keeps-old-cutoff](bug-missed-handover-keeps-old-cutoff.md): nodes that missed a longer cutoff dropped reports.
 - [mixed-authorities](bug-mixed-authorities.md): the file of authorities cut off public certificates.
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
@@ -614,12 +619,12 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [reboot-drops-rotation](bug-reboot-drops-rotation.md): a reboot ended that month's rotation.
 - [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.
 - [restored-card-fails-rotation](bug-restored-card-fails-rotation.md): a restored card failed the rotation for everyone.
-- [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
 - [rival-handover-takes-meters](bug-rival-handover-takes-meters.md): meters and gateways followed the first handover that verified.
+- [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
 - [rotation-blames-honest](bug-rotation-blames-honest.md): a liar made a rotation fail, and an honest operator was named.
 - [share-starves-handover](bug-share-starves-handover.md): a gateway whose uploads waited gave no meter a whole handover.
-- [short-notice](bug-short-notice.md): a stall that outlasts a change's notice loses readings.
 - [short-notice-fills-mesh](bug-short-notice-fills-mesh.md): a notice too short for a mesh let a handover take the room of readings.
+- [short-notice](bug-short-notice.md): a stall that outlasts a change's notice loses readings.
 - [slow-link-handover](bug-slow-link-handover.md): a slow link stranded a meter at the first rotation.
 - [slow-servers-keep-their-turns](bug-slow-servers-keep-their-turns.md): liars that served true handovers slowly made a meter late that slept through many.
 - [stale-key-voids-handover](bug-stale-key-voids-handover.md): one liar voided every ceremony with an old key.

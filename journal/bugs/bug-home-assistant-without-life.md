@@ -1,6 +1,6 @@
 # With Home Assistant and no sign of life, a sound meter stops for good
 
-**A limit.** If Home Assistant shows neither the meter's clock nor its voltage, and is older than 2024.4 or has another integration than DSMR, `gridsum-meter` refuses to start. One that was installed earlier stops for good when the load is first low and steady, which shows that load once. Enable one of those sensors, and give `--alive-sensor`.
+**Fixed.** If Home Assistant shows neither the meter's clock nor its voltage, and is older than 2024.4 or has another integration than DSMR, `gridsum-meter` refuses to start. One that was installed earlier used to run until the load was first low and steady, which showed that load.
 
 **Found by** a review of the known issues. It was left over from [silence-shows-load](bug-silence-shows-load.md), and both common integrations leave those sensors disabled.
 
@@ -26,3 +26,5 @@ For the others, nothing that we know of tells the two cases apart, so they stay 
 **Rerun.** A real Home Assistant 2026.2.3 read an idle home's made-up telegrams by its DSMR integration. The old program stopped. The new one was saved in four intervals, and gave no reading in the two that a gap in the telegrams touched. No other version was tried.
 
 **Upheld as a limit** by an independent review. Such a source cannot be supported.
+
+**Fixed for installed meters.** Every start is now refused, whatever the load, so the power and the energy are never signs of life, and the file `needs-alive-sensor` is gone. `a_meter_with_no_sign_of_life_of_its_own_is_refused_whatever_its_load` replaces the test that pinned the edge. Such a meter stops at its upgrade, while somebody is there to read why, and not on some quiet night.

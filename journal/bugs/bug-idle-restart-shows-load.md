@@ -1,6 +1,6 @@
 # idle-restart-shows-load: a restart just after an idle interval shows one bit of the load
 
-**A limit.** If the source shows no power every minute, whoever can restart the meter's process without a boot, in the interval after one in which the home moved no energy, can learn whether it has since used over 1.1 kWh. That reading is then missing, and a statement may be marked. Let nobody outside the home restart the program.
+**Open.** If the source shows no power every minute, whoever can restart the meter's process without a boot, in the interval after one in which the home moved no energy, can learn whether it has since used over 1.1 kWh. That takes a process which is left no sample by the one before, as in a container, or a home that stays idle until the program is stopped. Let nobody outside the home restart the program.
 
 **How it showed.** It is what is left of [marks-show-load](bug-marks-show-load.md). A power cut does not do it, since that interval has no reading in any case.
 
@@ -9,7 +9,7 @@
 **Tried.** A process whose first sample came within 30 s of the last one before it was made to judge the rise by that, as if there had been no restart. That hid the bit there, but let thaws of up to 2.2 kWh into readings and exact invoices, so it was undone. For the rest nothing was built, since each way has a worse cost. To believe the rise would put a wrong reading in a total. To drop the reading after each idle interval would show that one's reading, and to drop it at each restart would cost sound homes readings.
 To judge by an older sample would believe a thaw that came while the program was down for a few minutes.
 
-**Test.** `without_a_power_a_restart_after_an_idle_interval_shows_only_whether_the_home_used_over_1100_wh` pins the edge.
+**Test.** `nor_does_one_that_is_left_no_sample_and_shown_no_power` is expected to fail.
 
 **Cost.** None.
 
@@ -27,3 +27,5 @@ The order in which a real folder writes the sample and the records was only read
 **Fixed in part.** If samples come every minute at least, with a power of 20 W at most at the end of an idle interval, and no register has lagged, that interval is no longer taken for a freeze. `it_shows_nothing_if_the_power_has_shown_that_the_home_was_idle` fails without that. A reader that freezes with its power at 0, and still gives signs of life, now has a thaw at a restart believed as far as a running one would.
 
 **Upheld as a limit** by an independent review. That is for sources without a power only.
+
+**Opened again, and narrowed.** If the process before has seen the registers move since the idle interval, it has judged any thaw itself, and the restart now suspects none. Unlike the mend above, that believes no rise of a register that was still standing. `a_restart_after_an_idle_interval_shows_nothing_that_the_process_before_has_seen` fails without it.

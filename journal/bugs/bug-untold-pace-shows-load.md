@@ -1,6 +1,6 @@
 # untold-pace-shows-load: samples at each change show the load, unless the meter is told of them
 
-**A limit.** If a script gives a sample whenever a register moves, and does not say so, a missing report shows that the load is low. In firmware, on a shared link and under a short cutoff, the reports' timing shows the load too. Give samples at [a steady pace](../../docs/meters.md#samples-need-a-steady-pace).
+**Open.** If firmware takes a sample whenever a register moves, against its guide, the reports' timing shows the load. With any such source that gives no signs of life, so do missing reports at a low load. Give samples at [a steady pace](../../docs/meters.md#samples-need-a-steady-pace).
 
 **How it showed.** It is what is left of [samples-pace-reports](bug-samples-pace-reports.md). Telegrams, Home Assistant and the example firmware are not affected.
 
@@ -30,3 +30,6 @@ through six changes of its pace. Firmware has no such check, and no option that 
 An internal review showed that it would halve the room of a planned mesh, so a meter that is told of a link keeps its window. So does one under a cutoff of less than 60 s.
 
 **What stays.** The review upheld that such a source looks dead while it moves by less than a step within the tolerance. That is under 120 W with steps of 1 Wh, and `but_they_give_fewer_readings_at_a_low_load` pins it. It held that firmware which breaks the guide's demand for a steady pace is outside the promises, and not that no fix exists.
+
+**Fixed for every script.** Rows now get [a fixed moment](../the-moment-of-sending.md) on a shared link and under a short cutoff too. `a_fixed_moment_shows_no_pace_under_any_timetable_and_on_any_link` fails without that.
+Firmware is left. The moment on a shared link would hide its pace, and keeps a window of 25 s. But every fleet would then begin 21 s later, with 14 s left for the last meter, in the overloads that already lose readings. That was not played at scale. `nor_does_the_moment_of_firmware` is expected to fail.

@@ -136,7 +136,7 @@ impl Reporting {
     fn daemon(
         &self,
         office: Option<String>,
-        adjust: impl FnOnce(&mut Config, u64),
+        adjust: impl FnOnce(&mut Config),
     ) -> anyhow::Result<MeterDaemon> {
         let (committee, access) = self.sending.load()?;
         let transport = match self.transport.as_str() {
@@ -153,10 +153,9 @@ impl Reporting {
             self.link_kbit_s.zip(self.link_meters).map(|(kbit_s, meters)| SharedLink { kbit_s, meters });
         let uplink =
             Uplink::new(Settings { gateways, direct: !self.no_direct, office, transport, access, patience })?;
-        let cutoff_ms = committee.schedule().cutoff_ms;
         let home = Home::open(&self.folder.dir, committee, |config| {
             config.keep_ms = self.keeping.keep_ms();
-            adjust(config, cutoff_ms);
+            adjust(config);
         })?;
         Ok(MeterDaemon::new(home, uplink.on_link(link))?)
     }
@@ -170,6 +169,10 @@ impl Reporting {
             }
             Err(undelivered) => ("none", undelivered.to_string(), if undelivered.refused { 1 } else { 3 }),
         };
+        let fate = match answer {
+            Err(undelivered) if !undelivered.is_kept => "It is not sent.",
+            _ => "It stays in the outbox.",
+        };
         let receipt = answer.as_ref().ok().map(|(_, path)| path.display().to_string());
         if self.json {
             let line = serde_json::json!({
@@ -178,8 +181,7 @@ impl Reporting {
             });
             gridsum_cli::println!("{line}");
         } else {
-            let keepsake =
-                receipt.map_or("It stays in the outbox.".into(), |path| format!("Receipt: {path}"));
+            let keepsake = receipt.map_or(fate.into(), |path| format!("Receipt: {path}"));
             gridsum_cli::println!(
                 "meter {}, interval {interval}: {outcome} ({meaning}). {keepsake}",
                 Label(*meter)

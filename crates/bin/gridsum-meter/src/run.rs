@@ -117,7 +117,7 @@ struct Sensors {
 }
 
 impl Sensors {
-    fn at(self, url: String, folder: &std::path::Path) -> anyhow::Result<HomeAssistant> {
+    fn at(self, url: String) -> anyhow::Result<HomeAssistant> {
         let mut seen = HashSet::new();
         if let Some(twice) = self.import_sensor.iter().chain(&self.export_sensor).find(|it| !seen.insert(*it))
         {
@@ -138,7 +138,6 @@ impl Sensors {
             export_power: self.export_power_sensor,
             alive: self.alive_sensor,
             outage: self.outage_sensor,
-            refusal_file: folder.join("needs-alive-sensor"),
         })
     }
 }
@@ -165,9 +164,7 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
                 (args.mqtt_topic.unwrap_or_default(), args.mqtt_user.zip(args.mqtt_password_file));
             SampleSource::Mqtt(Topic { host, port, name, login, tls })
         }
-        Input { home_assistant: Some(url), .. } => {
-            SampleSource::HomeAssistant(args.sensors.at(url, &args.reporting.folder.dir)?)
-        }
+        Input { home_assistant: Some(url), .. } => SampleSource::HomeAssistant(args.sensors.at(url)?),
         Input { file: Some(path), .. } => SampleSource::File(path),
         Input { .. } => SampleSource::Csv { is_paced_by_use: args.paced_by_use },
     };
@@ -190,9 +187,9 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         !bills || args.office.is_some() || !args.reporting.gateway.is_empty(),
         "--billing needs a way to the utility: give --gateway, --office or --mailbox"
     );
-    let daemon = args.reporting.daemon(args.office, |config, cutoff_ms| {
+    let daemon = args.reporting.daemon(args.office, |config| {
         config.has_ratio = args.ratio != Ratio::default();
-        config.has_repeats = source.has_repeats(cutoff_ms, args.reporting.link_kbit_s.is_some());
+        config.has_repeats = source.has_repeats();
         config.vouches_for_clock = source.is_recording();
         (config.tolerance_ms, config.boot, config.bills) = (timing.tolerance_ms, source.boot(), bills)
     })?;

@@ -61,7 +61,7 @@ fn parse_time(text: &str) -> Result<UnixMs, &'static str> {
 
 /// The time tells a retry from the next reading, so this needs no note of what is unanswered.
 fn submit_at(args: &Args, at_ms: UnixMs) -> anyhow::Result<u8> {
-    let mut daemon = args.reporting.daemon(None, |_, _| {})?;
+    let mut daemon = args.reporting.daemon(None, |_| {})?;
     let interval = daemon.ended_at(at_ms).context("no interval had closed by that time")?;
     let runtime = crate::runtime()?;
     let submitted = runtime.block_on(daemon.submit(interval, args.wh, Dating::At(at_ms)));
@@ -74,7 +74,7 @@ fn submit_at(args: &Args, at_ms: UnixMs) -> anyhow::Result<u8> {
 }
 
 fn attempt(args: &Args) -> anyhow::Result<u8> {
-    let (mut daemon, folder) = (args.reporting.daemon(None, |_, _| {})?, &args.reporting.folder.dir);
+    let (mut daemon, folder) = (args.reporting.daemon(None, |_| {})?, &args.reporting.folder.dir);
     let interval =
         args.interval.or(daemon.last_closed()).context("no interval has closed yet; --interval 0 waits")?;
     let earlier = Unanswered::load(folder, daemon.waiting().first().copied())?.filter(|it| {
@@ -124,7 +124,12 @@ fn tell(args: &Args, submitted: Result<ReportOutcome, DaemonError>, receipt: &Pa
 }
 
 /// Takes the command to be about an earlier reading, though `last_closed` has closed since.
-fn retry(args: &Args, daemon: MeterDaemon, interval: Interval, last_closed: Interval) -> anyhow::Result<u8> {
+fn retry(
+    args: &Args,
+    mut daemon: MeterDaemon,
+    interval: Interval,
+    last_closed: Interval,
+) -> anyhow::Result<u8> {
     let (folder, kept_wh) = (&args.reporting.folder.dir, daemon.reading(interval));
     let runtime = crate::runtime()?;
     let outcome = match kept_wh.map(|_| runtime.block_on(daemon.resend(interval))).transpose() {
@@ -137,10 +142,11 @@ fn retry(args: &Args, daemon: MeterDaemon, interval: Interval, last_closed: Inte
     let is_signed = signed.is_some();
     let is_over = signed.is_none_or(|it| it.answer.as_ref().err().is_none_or(|it| it.is_lasting));
     Unanswered { interval, until: is_over.then_some(last_closed), is_named: false }.store(folder)?;
-    if kept_wh.is_some_and(|wh| wh != args.wh) {
+    // Another process may have replaced it meanwhile.
+    if daemon.reading(interval).or(kept_wh).is_some_and(|wh| wh != args.wh) {
         eprintln!(
             "refused: the reading for interval {interval} had no answer, so this command was taken for its retry, but \
-             it has another value. If that is a new reading, give --interval"
+             it has another value. If that is a new reading, give --at, as a script always should, or --interval"
         );
         return Ok(NEVER_COUNTS);
     }

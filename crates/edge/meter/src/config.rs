@@ -29,8 +29,8 @@ pub struct Config {
     pub bills: bool,
     /// Whether its samples are multiplied by a transformer's ratio. Statements say so, since the display shows less.
     pub has_ratio: bool,
-    /// Whether samples may be [repeats](crate::SampleNotes::is_repeat). Those confirm no reading, and how many there are follows
-    /// the load. So every reading then waits until a fixed moment, over halfway to the cutoff. It needs `std`.
+    /// Whether samples may be [repeats](crate::SampleNotes::is_repeat), or come at a pace that follows the load. When one
+    /// confirms a reading would then show the load, so every reading leaves at a fixed moment instead. It needs `std`.
     pub has_repeats: bool,
     /// Whether the caller vouches for the samples' times, as for a recording's. Otherwise statements are marked from each
     /// boot until the operators confirm the clock. Readings need their word that they are not early in any case.

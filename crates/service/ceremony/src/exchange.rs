@@ -112,9 +112,17 @@ impl Exchange {
         self.put_committee_as("committee.toml", committee)
     }
 
-    /// Adds the file for meters that are set up before the handover, which is that of the committee in charge.
+    /// Adds the file for meters that are set up before the handover.
+    ///
+    /// The last earlier committee may itself be only announced, which nothing here shows. A meter that has the one before it
+    /// follows the handovers in either case, if a quorum of those members can still be reached.
     pub fn put_for_meters(&self, plan: &Plan) -> anyhow::Result<Option<PathBuf>> {
-        self.earlier(plan)?.last().map(|it| self.put_committee_as("for-meters.toml", it)).transpose()
+        let earlier = self.earlier(plan)?;
+        let committee = match &earlier[..] {
+            [.., before, last] if staying(before, last) >= before.threshold().quorum() => Some(before),
+            all => all.last(),
+        };
+        committee.map(|it| self.put_committee_as("for-meters.toml", it)).transpose()
     }
 
     fn put_committee_as(&self, name: &str, committee: &Committee) -> anyhow::Result<PathBuf> {
@@ -183,6 +191,13 @@ impl Exchange {
     fn earlier_path(&self, epoch: u32) -> PathBuf {
         self.0.join(Self::earlier_file(epoch))
     }
+}
+
+/// How many of a committee's members meters still find in the next, at the same address.
+fn staying(committee: &Committee, next: &Committee) -> usize {
+    let urls = |it: &Committee| Vec::from_iter(it.terms().members.iter().map(|it| it.workers[0].url.clone()));
+    let later = urls(next);
+    urls(committee).iter().filter(|url| later.contains(url)).count()
 }
 
 #[derive(Serialize, Deserialize)]

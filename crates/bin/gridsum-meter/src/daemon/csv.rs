@@ -16,7 +16,7 @@ use std::io::Read;
 const STAMP_AGE_MS_MAX: u64 = 2000;
 
 /// Tells of each row as soon as it is whole. A bad row is skipped, like a bad telegram. The line `outage` says that the home
-/// is switched off, or has been since the last row.
+/// is switched off, or has been since the last row. A writer of CSV may pad it with other cells.
 ///
 /// With `signs`, rows come when a register moves. A line that is empty, or holds only a time, is then a sign of life.
 pub(crate) fn read_rows(
@@ -62,7 +62,7 @@ pub(crate) fn read_rows(
                 }
                 continue;
             }
-            (Line::Row(row), _) if row.cells.len() == 1 && row.cells[0].eq_ignore_ascii_case("outage") => {
+            (Line::Row(row), _) if row.cells.iter().any(|it| it.eq_ignore_ascii_case("outage")) => {
                 tell(SourceEvent::Interrupted)?;
                 continue;
             }

@@ -24,6 +24,12 @@ pub enum DaemonError {
         /// How long until it opens.
         seconds: u64,
     },
+    /// The meter was given a ceremony's own file too soon.
+    #[error(
+        "the committee file is of epoch {0}, which the operators have not adopted yet, so no reading could count. Give the \
+         meter that ceremony's for-meters.toml, or any earlier committee file: it follows each handover by itself"
+    )]
+    NotAdopted(u32),
     /// Another process runs this meter.
     #[error("another `gridsum-meter run` is using {0}")]
     InUse(PathBuf),

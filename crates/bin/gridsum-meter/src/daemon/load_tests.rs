@@ -146,7 +146,6 @@ fn polls_with_signs(
         export_power,
         alive,
         outage: None,
-        refusal_file: Default::default(),
     };
     let mut freshness = Freshness::new(&sensors, INTERVAL_S * 1000, tolerance_ms);
     let poll = |second| {
@@ -484,11 +483,7 @@ fn undeclared(shown: Shown, has_row: &dyn Fn(u64) -> bool) -> Result<Outcome, Da
         Ok(())
     };
     csv::read(rows(shown, has_row, false).as_bytes(), tell).unwrap();
-    live(
-        events,
-        crate::daemon::SampleSource::Csv { is_paced_by_use: false }.has_repeats(60_000, false),
-        30_000,
-    )
+    live(events, crate::daemon::SampleSource::Csv { is_paced_by_use: false }.has_repeats(), 30_000)
 }
 
 /// A fridge takes the home from 60 to 180 W and back.
@@ -537,10 +532,16 @@ fn undeclared_rows_at_each_step_do_not_show_a_steady_load() {
 
 #[test]
 fn a_script_can_tell_of_an_outage() {
+    for line in ["Outage", "outage,,", ",outage,", "1767229000,outage,outage"] {
+        assert_outage_is_told(line);
+    }
+}
+
+fn assert_outage_is_told(line: &str) {
     let mut events = Vec::new();
     let rows = rows(&steady(900, 1), |second| second % 10 == 0, false);
     let mut lines = Vec::from_iter(rows.lines());
-    lines.insert(lines.len() / 2 + 30, "Outage");
+    lines.insert(lines.len() / 2 + 30, line);
     let tell = |event| {
         let at_ms = if let SourceEvent::Sample(sample, _) = event { Some(sample.at_ms) } else { None };
         events.push((at_ms.or(events.last().map(|it: &(UnixMs, _)| it.0)).unwrap(), event));
@@ -548,10 +549,9 @@ fn a_script_can_tell_of_an_outage() {
     };
     csv::read(lines.join("\n").as_bytes(), tell).unwrap();
     let outcome = live(events, false, 30_000).unwrap();
-    assert_eq!((outcome.sent.len(), outcome.losses), (7, vec![Loss::SwitchedOff]));
+    assert_eq!((outcome.sent.len(), outcome.losses), (7, vec![Loss::SwitchedOff]), "{line}");
 }
 
-/// Pins a limit: journal/bugs/bug-untold-pace-shows-load.md.
 /// With under one step within the tolerance, such a source cannot be told from a dead one.
 #[test]
 fn but_they_give_fewer_readings_at_a_low_load() {
@@ -642,15 +642,15 @@ fn a_register_that_works_never_passes_for_one_that_leaps() {
 }
 
 /// It lags by less than two steps, as a register that works does.
-///
-/// Pins a limit: journal/bugs/bug-slow-register-shows-load.md.
 #[test]
-fn one_that_is_updated_every_five_minutes_is_read_only_under_a_low_load() {
+#[should_panic(expected = "known issue: slow-register-shows-load")]
+fn one_that_is_updated_every_five_minutes_is_read_under_all_loads_or_none() {
     let read = [200, 400].map(|watts| {
         let shown = |second: u64| (7_654_321 + (second + 300) / 300 * 300 * watts / 3600, watts as i64);
         play(Source::Telegrams, &shown).readings.len()
     });
-    assert_eq!(read, [8, 0]);
+    assert_eq!(read[1], 0, "its readings would be wrong");
+    assert!(read[0] == read[1], "known issue: slow-register-shows-load");
 }
 
 /// Its readings would show when the load is low again.

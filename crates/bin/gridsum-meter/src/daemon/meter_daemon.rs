@@ -15,7 +15,7 @@ use gridsum_meter::store::StoreError;
 use gridsum_meter::{Address, BillingOutcome, Device, Entry, Error, Event};
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::{Interval, MeterId, ReportId, UnixMs, mailbox};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -44,6 +44,8 @@ pub struct MeterDaemon {
     uptime_ms: fn() -> u64,
     /// Whether the samples have given any reading.
     has_reading: bool,
+    /// The readings that they have given, until the caller is told what became of each.
+    untold: BTreeMap<Interval, i64>,
 }
 
 /// How the sending of one reading ended.
@@ -73,10 +75,12 @@ pub enum Dating {
 /// No route brought a final answer. The report may still be counted.
 #[derive(Debug)]
 pub struct Undelivered {
-    /// Whether `f + 1` operators refused the report under their keys, for a reason that keeps it from counting.
+    /// Whether the meter refused the reading, or `f + 1` operators did under their keys, so that it cannot count.
     pub refused: bool,
     /// Whether the cause is more than an outage, so that the same try is likely to end in the same way.
     pub is_lasting: bool,
+    /// Whether the reading stays in the outbox.
+    pub is_kept: bool,
     /// What went wrong, and where.
     pub reasons: Vec<String>,
 }
@@ -95,6 +99,7 @@ impl MeterDaemon {
             due: 0,
             uptime_ms,
             has_reading: false,
+            untold: BTreeMap::new(),
         };
         daemon.prune()?;
         Ok(daemon)
@@ -151,14 +156,20 @@ impl MeterDaemon {
         let outcome = self.deliver(interval, is_by_clock).await?;
         match entry {
             Entry::Refused(_, refusal) => Err(HomeError::Meter(refusal).into()),
+            _ if self.is_about_another(&outcome, wh) => Err(HomeError::Meter(Error::SecondReading).into()),
             _ => Ok(outcome),
         }
     }
 
     /// Sends a reading that was submitted by the clock again, as it stands.
-    pub async fn resend(mut self, interval: Interval) -> Result<ReportOutcome, DaemonError> {
+    pub async fn resend(&mut self, interval: Interval) -> Result<ReportOutcome, DaemonError> {
         self.keep_floor()?;
         self.deliver(interval, true).await
+    }
+
+    /// Whether the report is of another reading than this. Until a reading is signed, any process can put another in its place.
+    fn is_about_another(&self, outcome: &ReportOutcome, wh: i64) -> bool {
+        outcome.report.is_some() && self.reading(outcome.interval).is_some_and(|kept| kept != wh)
     }
 
     /// Follows a handover that a tight link had no room for, once [`Self::submit`] has this interval's outcome. That can take
@@ -217,6 +228,7 @@ impl MeterDaemon {
                 self.device(|device| device.send_only(interval))?;
             }
             self.step()?;
+            self.refuse_early_committee()?;
         }
         let runs = self.device(|device| device.unheard_runs(before))?;
         if runs != before {
@@ -244,12 +256,7 @@ impl MeterDaemon {
         } else {
             self.keep_floor()?;
         }
-        if let SampleSource::HomeAssistant(sensors) = &source
-            && self.home.peek(|meter| meter.is_new())
-        {
-            // To stop when the home is first idle would show that.
-            sensors.demand_signs()?;
-        }
+        self.device(Device::check_committee)?;
         let schedule = self.home.peek(|meter| *meter.schedule());
         let mut feed = Feed::new(&schedule, timing.tolerance_ms);
         let (is_recording, mut disk_failure) = (source.is_recording(), None);
@@ -276,10 +283,11 @@ impl MeterDaemon {
                 Err(error) if is_reading => tracing::error!("{error}"),
                 result => result?,
             }
+            self.refuse_early_committee()?;
             // The datagrams leave from other tasks of this thread. They must not wait while more samples are written.
             tokio::task::yield_now().await;
             for outcome in std::mem::take(&mut self.outcomes) {
-                if outcome.answer.is_err() {
+                if outcome.answer.as_ref().is_err_and(|it| it.is_kept) {
                     let (is_new, waiting) = (failed.insert(outcome.interval), self.waiting());
                     // The source has ended and this reading has failed twice, so all that wait are given up. In a long
                     // outage the newest would otherwise be retried for ever, before the oldest had been tried once.
@@ -288,11 +296,12 @@ impl MeterDaemon {
                     }
                     failed.retain(|interval| waiting.contains(interval));
                 }
-                tell(outcome);
+                tell(self.for_own_reading(outcome));
             }
             told = self.warn_of_replaced(told, &failed).or(told);
             if pruned.elapsed() >= PRUNE_PERIOD {
                 pruned = Instant::now();
+                self.untold.retain(|&interval, _| self.home.peek(|meter| meter.reading(interval).is_some()));
                 if let Err(error) = self.prune() {
                     tracing::error!("cannot remove old readings: {error}");
                 }
@@ -305,7 +314,12 @@ impl MeterDaemon {
             self.sleep().await;
             self.step()?;
         }
-        self.outcomes.into_iter().for_each(tell);
+        for outcome in std::mem::take(&mut self.outcomes) {
+            tell(self.for_own_reading(outcome));
+        }
+        for &interval in self.untold.keys().filter(|it| !failed.contains(it)) {
+            tell(self.unsent(interval, false, "it was withdrawn, or its receipt is gone".into()));
+        }
         if let Some(error) = disk_failure {
             Err(error)
         } else if self.has_reading {
@@ -313,6 +327,25 @@ impl MeterDaemon {
         } else {
             reader.explain_no_reading(self.home.peek(|meter| meter.bills()))
         }
+    }
+
+    /// What an outcome says of the reading that the samples have given.
+    fn for_own_reading(&mut self, outcome: ReportOutcome) -> ReportOutcome {
+        let interval = outcome.interval;
+        let own = if outcome.answer.is_ok() {
+            self.untold.remove(&interval)
+        } else {
+            self.untold.get(&interval).copied()
+        };
+        match own.is_some_and(|wh| self.is_about_another(&outcome, wh)) {
+            true => self.unsent(interval, true, Error::SecondReading.to_string()),
+            false => outcome,
+        }
+    }
+
+    fn unsent(&self, interval: Interval, refused: bool, reason: String) -> ReportOutcome {
+        let answer = Err(Undelivered { refused, is_lasting: true, is_kept: false, reasons: vec![reason] });
+        ReportOutcome { meter: self.home.peek(|meter| meter.id()), interval, report: None, answer }
     }
 
     /// Where intervals are short, a try is replaced before it is given up, and so has no outcome. This warns of the oldest such
@@ -325,13 +358,26 @@ impl MeterDaemon {
         };
         let interval =
             self.waiting().into_iter().rev().find(|it| Some(*it) > told && !failed.contains(it))?;
-        let overdue = schedule.cutoff(interval).min(schedule.close(interval).saturating_add(patience_ms));
+        let overdue = self.last_cutoff(interval).min(schedule.close(interval).saturating_add(patience_ms));
         if now_ms() < overdue.max(schedule.close(interval.saturating_add(1))) {
             return None;
         }
         let reasons = Some(self.uplink.troubles(interval).join("; ")).filter(|it| !it.is_empty());
         tracing::warn!(interval, "no receipt has come yet: {}", reasons.as_deref().unwrap_or(silence));
         Some(interval)
+    }
+
+    /// Ends a new meter whose committee file has yet to be adopted, since it would lose every reading.
+    ///
+    /// A gateway that was itself given that file knows of no adoption either. So its word is enough only once it has turned a
+    /// report away for its epoch.
+    fn refuse_early_committee(&self) -> Result<(), DaemonError> {
+        let is_early = self.device(|device| {
+            let is_turned_away = !self.uplink.last_told(Notice::WrongEpoch).is_empty()
+                || device.refusals().any(|(_, notice)| notice == Notice::WrongEpoch);
+            device.is_adoption_denied() && (self.uplink.network().direct || is_turned_away)
+        })?;
+        if is_early { Err(DaemonError::NotAdopted(self.home.peek(|meter| meter.epoch()))) } else { Ok(()) }
     }
 
     fn keep_floor(&mut self) -> Result<(), HomeError> {
@@ -468,10 +514,15 @@ impl MeterDaemon {
         for entry in entries {
             self.has_reading |= matches!(entry, Entry::Reading { .. } | Entry::Refused(..));
             match entry {
-                Entry::Reading { interval, .. } => drop(self.reuse_receipt(interval)?),
+                Entry::Reading { interval, wh } => {
+                    self.untold.insert(interval, wh);
+                    self.reuse_receipt(interval)?;
+                }
                 Entry::Lost(loss) => tracing::warn!("an interval gets no reading: {loss}"),
                 Entry::Refused(interval, refusal) => {
-                    tracing::warn!(interval, "a reading is not sent: {refusal}")
+                    tracing::warn!(interval, "a reading is not sent: {refusal}");
+                    let is_final = matches!(refusal, Error::SecondReading | Error::OutOfRange);
+                    self.outcomes.push(self.unsent(interval, is_final, refusal.to_string()));
                 }
             }
         }
@@ -528,7 +579,7 @@ impl MeterDaemon {
             "if its committee has yet to take over, give it that ceremony's for-meters.toml".into()
         }));
         reasons.extend(report.is_none().then(|| Error::Undated.to_string()));
-        let answer = Err(Undelivered { refused, is_lasting, reasons });
+        let answer = Err(Undelivered { refused, is_lasting, is_kept: true, reasons });
         Ok(Some(ReportOutcome { meter, interval, report, answer }))
     }
 
@@ -543,7 +594,7 @@ impl MeterDaemon {
         for &interval in refused.difference(&held) {
             let (next, schedule) = (interval.saturating_add(1), self.home.peek(|meter| *meter.schedule()));
             let near = schedule.close(next).saturating_sub(2 * SLEEP_MAX.as_millis() as u64);
-            if (near..schedule.cutoff(next)).contains(&now_ms()) {
+            if (near..self.last_cutoff(next)).contains(&now_ms()) {
                 self.follow_class(interval, false);
             }
         }
@@ -559,7 +610,8 @@ impl MeterDaemon {
 
     fn unanswerable(&self, interval: Interval, reason: String) -> Result<ReportOutcome, HomeError> {
         let (meter, report) = self.identify(interval)?;
-        let answer = Err(Undelivered { refused: false, is_lasting: true, reasons: vec![reason] });
+        let answer =
+            Err(Undelivered { refused: false, is_lasting: true, is_kept: true, reasons: vec![reason] });
         Ok(ReportOutcome { meter, interval, report, answer })
     }
 
@@ -607,6 +659,10 @@ impl MeterDaemon {
 
     fn device<T>(&self, act: impl FnOnce(&mut Device<Records>) -> T) -> Result<T, HomeError> {
         self.home.drive(|device| Ok(act(device)))
+    }
+
+    fn last_cutoff(&self, interval: Interval) -> UnixMs {
+        self.home.peek(|meter| meter.last_cutoff(interval))
     }
 
     fn patience(&self) -> Duration {

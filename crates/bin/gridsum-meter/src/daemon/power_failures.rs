@@ -28,7 +28,11 @@ pub(crate) fn note<M: BorrowMut<Meter<Records>>>(
     now: UnixMs,
 ) -> Result<(), HomeError> {
     let path = home.folder().join(NAME);
-    let has_failed = match store::read::<Stored>(&path) {
+    let stored = store::read::<Stored>(&path);
+    // A count that is away for now may come back higher.
+    let known = stored.as_ref().ok().and_then(Option::as_ref).map_or([None; 2], |it| it.counts);
+    let counts = [0, 1].map(|index| counts[index].or(known[index]));
+    let has_failed = match stored {
         Ok(Some(stored)) if stored.counts == counts => return Ok(()),
         Ok(stored) => stored.is_some_and(|stored| differ(stored.counts, counts)),
         Err(_) => true,

@@ -25,7 +25,6 @@ const HELD_MAX: Duration = Duration::from_secs(20);
 /// Fewer bytes may be a dongle's padding after a telegram, or the start of the next.
 const HELD_BYTES_MIN: usize = 8;
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
-const ROOMY_CUTOFF_MS: u64 = 60_000;
 
 /// Where a meter's registers are read.
 #[derive(Clone, Debug)]
@@ -71,11 +70,9 @@ impl SampleSource {
         matches!(self, Self::HomeAssistant(_) | Self::Csv { is_paced_by_use: true })
     }
 
-    /// What to give as [`gridsum_meter::Config::has_repeats`]. Any script's rows may follow the load unannounced, so they get
-    /// the fixed moment too, unless a shared link or a short cutoff needs the whole window.
-    pub fn has_repeats(&self, cutoff_ms: u64, shares_link: bool) -> bool {
-        let has_room = cutoff_ms >= ROOMY_CUTOFF_MS && !shares_link;
-        self.has_signs() || (matches!(self, Self::Csv { .. }) && has_room)
+    /// What to give as [`gridsum_meter::Config::has_repeats`]. Any script's rows may follow the load unannounced.
+    pub fn has_repeats(&self) -> bool {
+        matches!(self, Self::HomeAssistant(_) | Self::Csv { .. })
     }
 
     /// What to give as [`gridsum_meter::Config::vouches_for_clock`]. Nobody can confirm a recording's times afterwards.

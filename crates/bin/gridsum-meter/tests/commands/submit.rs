@@ -23,6 +23,8 @@ use tempfile::TempDir;
 enum Answers {
     Receipts,
     Lost,
+    /// Not even the time is told.
+    Silence,
     Hint(Notice),
     /// The operators say that it is ten minutes earlier.
     ClockIsAhead,
@@ -55,6 +57,7 @@ impl Site {
                 let (caller, request) = coap::read_request(&buffer[..length]).unwrap();
                 let mut answers = answers.lock().unwrap();
                 let response = match (&request, *answers) {
+                    (_, Answers::Silence) => continue,
                     (Request::Handover(_), Answers::UntilHandover) => {
                         *answers = Answers::Lost;
                         continue;
@@ -165,7 +168,7 @@ fn a_retry_after_later_intervals_have_closed_counts_once() {
 fn a_reading_that_is_never_retried_holds_up_only_the_next() {
     let site = Site::new(World::with_interval(2000));
     site.submit(Answers::Lost, 3, "--wh 1000");
-    assert!(site.submit(Answers::Receipts, 1, "--wh 30").contains("give --interval"));
+    assert!(site.submit(Answers::Receipts, 1, "--wh 30").contains("give --at"));
     site.await_close();
     site.submit(Answers::Receipts, 0, "--wh 40");
     assert_eq!(site.readings(), [1000, 40]);
@@ -183,18 +186,18 @@ fn a_reading_that_can_get_no_answer_holds_up_no_later_one_for_good() {
     assert_eq!(site.readings(), [5, 1000, 40]);
 }
 
-/// Pins a limit: journal/bugs/bug-submit-drops-next-reading.md.
 #[test]
-fn a_script_that_neither_retries_nor_names_its_time_has_the_next_reading_refused() {
+#[should_panic(expected = "known issue: submit-drops-next-reading")]
+fn a_script_that_neither_retries_nor_names_its_time_has_the_next_reading_sent() {
     let site = Site::new(World::with_interval(2000));
     site.submit(Answers::Lost, 3, "--wh 1000");
-    assert!(site.submit(Answers::Receipts, 1, "--wh 30").contains("taken for its retry"));
-    assert_eq!(site.readings(), [1000]);
+    *site.answers.lock().unwrap() = Answers::Receipts;
+    site.output(&format!("submit --gateway {} --no-direct --wh 30", site.gateway));
+    assert!(site.readings() == [1000, 30], "known issue: submit-drops-next-reading");
 }
 
-/// Pins a limit: journal/bugs/bug-submit-drops-next-reading.md.
 #[test]
-fn so_it_has_after_one_that_was_killed() {
+fn a_command_after_one_that_was_killed_is_not_said_to_be_saved_unless_it_is_sent() {
     let site = Site::new(World::with_interval(2000));
     *site.answers.lock().unwrap() = Answers::Lost;
     let command = |wh: i64| format!("submit --gateway {} --no-direct --wh {wh}", site.gateway);
@@ -206,8 +209,11 @@ fn so_it_has_after_one_that_was_killed() {
     drop(first);
     site.await_close();
     *site.answers.lock().unwrap() = Answers::Receipts;
-    site.run(1, &command(30));
-    assert_eq!(site.readings(), [1000]);
+    let (code, readings) = (site.output(&command(30)).status.code(), site.readings());
+    assert!(
+        matches!((code, &readings[..]), (Some(1), [1000]) | (Some(0), [1000, 30])),
+        "{code:?}, {readings:?}"
+    );
 }
 
 #[test]
@@ -588,4 +594,100 @@ fn a_home_erases_its_statements_but_for_those_that_must_still_be_sent() {
     assert_eq!(left(), 2);
     assert!(site.run(1, "erase-statements").contains("yet to sign"));
     assert_eq!(left(), 1);
+}
+
+impl Site {
+    /// Starts a command whose reading the operators do not date, and waits until that is in the outbox.
+    fn start_undated(&self, command: &str, input: &str, wh: i64) -> std::process::Child {
+        *self.answers.lock().unwrap() = Answers::Silence;
+        let line = format!("{command} --gateway {} --no-direct --timeout 600", self.gateway);
+        let mut command = self.command(&line);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+        while !self.readings().contains(&wh) {
+            assert_eq!(child.try_wait().unwrap(), None);
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        child
+    }
+
+    /// Two rows at the ends of an interval, between which so much is used.
+    fn rows(&self, interval: Interval, wh: i64) -> String {
+        let schedule = *self.world.trusted().schedule();
+        let [start, close] = [schedule.start(interval), schedule.close(interval)].map(|it| it / 1000);
+        format!("time,import_wh,export_wh\n{start},1001,0\n{close},{},0\n", 1001 + wh)
+    }
+}
+
+#[test]
+fn a_command_whose_reading_another_has_replaced_does_not_say_that_it_is_saved() {
+    for is_running in [false, true] {
+        let site = Site::new(World::with_interval(2000));
+        let interval = site.last_closed();
+        let close_s = site.world.trusted().schedule().close(interval) / 1000;
+        let first = match is_running {
+            true => site.start_undated("run --csv", &site.rows(interval, 23), 23),
+            false => site.start_undated(&format!("submit --wh 23 --at {}", close_s - 4), "", 23),
+        };
+        site.home().with(|meter| meter.post(now_ms(), interval, 7)).unwrap();
+        *site.answers.lock().unwrap() = Answers::Receipts;
+        let told = first.wait_with_output().unwrap();
+        assert!(
+            told.status.code() == Some(1) && !String::from_utf8_lossy(&told.stdout).contains("saved"),
+            "{told:?}"
+        );
+        assert_eq!(site.readings(), [7]);
+    }
+}
+
+#[test]
+fn a_recording_whose_reading_the_meter_refuses_is_no_success() {
+    let site = Site::new(World::with_interval(2000));
+    let interval = site.last_closed() - 5;
+    site.submit(Answers::Receipts, 0, &format!("--wh 7 --interval {interval}"));
+    fs::write(site.path("rows"), site.rows(interval, 23)).unwrap();
+    let mut run = site.command(&format!("run --csv --gateway {} --no-direct", site.gateway));
+    let said = expect(1, run.stdin(fs::File::open(site.path("rows")).unwrap()));
+    assert!(said.contains("already signed a different reading"), "{said}");
+}
+
+/// The committee in the meter's file is only announced.
+fn site_with_early_file(mut world: World) -> Site {
+    world.announce(10);
+    let site = Site::new(world);
+    fs::write(site.path("committee.toml"), site.world.committee_chain.last_fixed().to_toml()).unwrap();
+    site
+}
+
+#[test]
+fn a_file_that_the_operators_have_not_adopted_is_refused_at_the_start_before_any_reading_is_lost() {
+    let sockets = [(); 7].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let site = site_with_early_file(World::at(sockets.each_ref().map(|it| it.local_addr().unwrap())));
+    for (socket, operator) in sockets.into_iter().zip(1..) {
+        let world = site.world.clone();
+        std::thread::spawn(move || {
+            let mut buffer = [0; 2048];
+            while let Ok((length, from)) = socket.recv_from(&mut buffer) {
+                let (caller, request) = coap::read_request(&buffer[..length]).unwrap();
+                world.respond(&caller, &world.answer(operator, &request)).map(|it| socket.send_to(&it, from));
+            }
+        });
+    }
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("run --tcp {}", silent.local_addr().unwrap());
+    let mut run = Guarded::start(site.command(&line).stderr(fs::File::create(site.path("log")).unwrap()));
+    let ended = (0..3000).find_map(|_| {
+        std::thread::sleep(Duration::from_millis(20));
+        run.0.try_wait().unwrap()
+    });
+    assert!(ended.is_some_and(|it| !it.success()), "{ended:?}");
+    assert!(fs::read_to_string(site.path("log")).unwrap().contains("have not adopted"));
+}
+
+#[test]
+fn behind_a_gateway_it_is_refused_at_the_first_reading_which_an_earlier_file_then_saves() {
+    let site = site_with_early_file(World::new());
+    assert!(site.submit(Answers::Receipts, 3, "--interval 11 --wh 420").contains("have not adopted"));
+    fs::write(site.path("committee.toml"), site.world.trusted().to_toml()).unwrap();
+    site.submit(Answers::Receipts, 0, "--interval 11 --wh 420");
 }

@@ -2,7 +2,7 @@
 
 use super::late_evidence::Watched;
 use super::metrics::Metrics;
-use super::{Options, PUBLIC_KEY};
+use super::{HANDOVERS, Options, PUBLIC_KEY};
 use crate::remote::{self, Connection};
 use anyhow::Context;
 use gridsum_audit::Claims;
@@ -12,6 +12,7 @@ use gridsum_ceremony::files::establish_key;
 use gridsum_cli::{printable, println};
 use gridsum_client::now_ms;
 use gridsum_client::reader::{NoTotals, Reader, WAIT_MAX, Which};
+use gridsum_gateway::HandoverFile;
 use gridsum_os::files::{Draft, create_folder};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::totals::Publication;
@@ -53,7 +54,10 @@ pub fn run(
     let (router, handle, downloads) = (metrics.router(), runtime.handle().clone(), Downloads::default());
     let watched = Watched::resume(&recent);
     let has_last_failed = recent.last().is_some_and(|last| last.outcome == Outcome::Failed);
+    let handovers =
+        HandoverFile::open(folder.join(HANDOVERS), &mut reader.committee_chain().as_ref().clone());
     let follower = Follower {
+        handovers,
         runtime: handle,
         reader,
         downloads,
@@ -89,6 +93,7 @@ struct Follower {
     watched: Watched,
     folder: PathBuf,
     record: Record,
+    handovers: HandoverFile,
     key: SigningKey,
     metrics: Metrics,
     json: bool,
@@ -239,6 +244,9 @@ impl Follower {
             }
         };
         self.record.append(&entry, &self.key)?;
+        if let Err(error) = self.handovers.keep(self.reader.committee_chain()) {
+            tracing::warn!(%error, "cannot keep the handovers, so a report may go by an earlier cutoff");
+        }
         self.metrics.note(&entry, self.reader.committee().schedule());
         // A bundle can take half a gigabyte, so a run of failures gets one.
         let has_proof = std::mem::replace(&mut self.has_last_failed, entry.outcome == Outcome::Failed);

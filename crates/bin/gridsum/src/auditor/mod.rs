@@ -15,6 +15,8 @@ use std::process::ExitCode;
 
 /// In the record's folder: the auditor's public key.
 const PUBLIC_KEY: &str = "auditor.pub";
+/// In the same folder: the handovers that the auditor has followed, since each committee has its own cutoff.
+const HANDOVERS: &str = "handovers";
 
 #[derive(clap::Args)]
 #[group(id = "record-options")]

@@ -1,12 +1,14 @@
 //! `gridsum audit --month`. It needs no network.
 
-use super::{Options, PUBLIC_KEY};
+use super::{HANDOVERS, Options, PUBLIC_KEY};
 use crate::remote::Connection;
 use anstream::println;
 use anyhow::{Context, ensure};
 use gridsum_audit::record::{Contents, Outcome, Record};
 use gridsum_client::now_ms;
+use gridsum_gateway::HandoverFile;
 use gridsum_protocol::Interval;
+use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::period::Per;
 use gridsum_protocol::row::utc;
@@ -42,8 +44,10 @@ pub fn run(
         Record::new(folder, &committee, PublicKey(key)).read(all.clone())?;
 
     // An interval is due once the next is past its cutoff.
-    let due = schedule.last_closed(now_ms().saturating_sub(schedule.cutoff_ms)).unwrap_or(0);
-    let due = all.start..all.end.min(due).max(entries.last().map_or(0, |last| last.interval + 1));
+    let (mut chain, now) = (CommitteeChain::new(committee.clone().into()), now_ms());
+    HandoverFile::open(folder.join(HANDOVERS), &mut chain);
+    let due = all.clone().find(|interval| now < chain.cutoff(interval + 1)).unwrap_or(all.end);
+    let due = all.start..due.max(entries.last().map_or(0, |last| last.interval + 1));
     ensure!(!due.is_empty(), "no interval of {name} is due; the first began at {}", utc(schedule.start(0)));
     let with = |outcome| entries.iter().filter(move |entry| entry.outcome == outcome);
     let (intervals, passed, failed) =

@@ -6,9 +6,14 @@ use gridsum_ceremony::files::establish_key;
 use gridsum_client::access::Access;
 use gridsum_fixtures::process::{Guarded, Logged};
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
-use gridsum_protocol::amendment::RosterChange;
+use gridsum_protocol::Operator;
+use gridsum_protocol::amendment::{Amendment, Place, RosterChange};
+use gridsum_protocol::committee_chain::{CommitteeChain, Handover};
 use gridsum_protocol::evidence::{Accusation, Evidence};
+use gridsum_protocol::keys::Endorsement;
+use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
+use gridsum_protocol::totals::{SignedSummary, Summary};
 use serde_json::{Value, json};
 
 #[test]
@@ -199,4 +204,40 @@ fn a_reader_that_follows_prints_an_overdue_interval_though_it_takes_seconds_to_f
         printed.next().unwrap() == 1
     });
     assert!(is_printed);
+}
+
+/// The next committee's cutoff is a century long, so none of its intervals is due yet.
+#[test]
+fn a_months_report_goes_by_each_committees_own_cutoff() {
+    let town = town(None, &[("Harbour", 0..60)]);
+    let (old, nowhere) = (&town.rehearsal, |_, _| Default::default());
+    let mut next =
+        Rehearsal::new(town.committee.threshold(), 1, old.terms.first_roster, nowhere, &mut rand::rng());
+    (next.terms.epoch, next.terms.previous) = (1, town.committee.fingerprint());
+    (next.terms.schedule, next.terms.notice_intervals) = (old.terms.schedule, old.terms.notice_intervals);
+    next.terms.schedule.cutoff_ms = 36_500 * 86_400_000;
+    let (committee, file) = (town.committee.fingerprint(), next.sign().unwrap().file().clone());
+    let (place, (roster, root)) = (Place { sequence: 0, previous: committee }, Default::default());
+    let amendment = Some(Amendment::handing_over(place, file.clone()).digest());
+    let summary = Summary { committee, epoch: 0, interval: 3, roster, amendment, statements: 0, root };
+    let endorse = |operator: Operator| Endorsement {
+        operator,
+        signature: old.operators[operator.index()].signing.sign(&summary.digest()),
+    };
+    let adoption =
+        SignedSummary { summary, signatures: town.committee.threshold().operators().map(endorse).collect() };
+    let mut chain = CommitteeChain::new(town.committee.clone().into());
+    let (key, folder) =
+        (establish_key(&town.path("record.key"), &mut rand::rng()).unwrap(), town.path("record"));
+    std::fs::create_dir(&folder).unwrap();
+    let mut handovers = gridsum_gateway::HandoverFile::open(folder.join("handovers"), &mut chain);
+    chain.extend(Handover { place, committee: file, adoption }).unwrap();
+    handovers.keep(&chain).unwrap();
+    for interval in 0..3 + old.terms.notice_intervals {
+        let (outcome, (summary, findings, offences)) = (Outcome::Passed, Default::default());
+        let entry = Entry { interval, outcome, audited_ms: 0, summary, reports: 60, findings, offences };
+        Record::new(&folder, &town.committee, key.public()).append(&entry, &key).unwrap();
+    }
+    let line = format!("audit --record record --month 2025-10 --auditor {}", hex::encode(key.public().0));
+    gridsum_fixtures::process::expect(0, &mut town.gridsum(&line));
 }

@@ -21,6 +21,13 @@ impl<S: Storage> Device<S> {
     /// It takes one request for each [`PART_BYTES_MAX`] after the first byte, so the answers fit a buffer of the same size.
     /// A device that is read this way must not be asked to [transmit](Self::poll_transmit).
     pub fn read_mailbox(&mut self, now: UnixMs, uptime_ms: u64, buffer: &mut [u8]) -> Result<usize, Error> {
+        self.meter.is_being_read = true;
+        let length = self.fill_mailbox(now, uptime_ms, buffer);
+        self.meter.is_being_read = false;
+        length
+    }
+
+    fn fill_mailbox(&mut self, now: UnixMs, uptime_ms: u64, buffer: &mut [u8]) -> Result<usize, Error> {
         let Some((version, room)) = buffer.split_first_mut() else { return Ok(0) };
         self.set_time(now)?;
         if self.mailbox_written.take().is_none_or(|then| now.abs_diff(then) > VISIT_PAUSE_MS_MAX) {

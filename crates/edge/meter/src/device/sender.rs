@@ -64,7 +64,7 @@ impl<S: Storage> Device<S> {
         );
         let successors_time = self.standby.time_poller.poll_timeout(time_opens);
         next.note_any(successors_time.or_else(|| self.meter.successors_time_wanted_from(self.now)));
-        next.note_any(self.meter.sample_deadline);
+        next.note_any(self.meter.sample_deadline());
         next.note_any(self.billing_client.poll_timeout(if self.billing_client.is_hasty {
             0
         } else {
@@ -163,6 +163,9 @@ impl<S: Storage> Device<S> {
         if !self.policy.is_agenda() {
             self.policy = SendPolicy::Nothing;
         }
+        if self.is_old(interval) {
+            self.last_old = interval;
+        }
         let is_in_time = is_in_time(&self.meter, now, interval);
         // A search that has used up its credit begins anew, or a later reading would ask in the window.
         if is_in_time && self.time_poller.deadline.is_none() && self.share().is_paced {
@@ -197,7 +200,7 @@ impl<S: Storage> Device<S> {
 
     /// Whether a reading can no longer count, a newer interval has closed, and no driver waits for its answer.
     #[inline(never)]
-    fn is_old(&self, interval: Interval) -> bool {
+    pub(super) fn is_old(&self, interval: Interval) -> bool {
         self.policy.is_agenda()
             && !is_in_time(&self.meter, self.now, interval)
             && self.meter.schedule().close(interval.saturating_add(1)) <= self.now

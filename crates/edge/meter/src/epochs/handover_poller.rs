@@ -41,6 +41,9 @@ pub(crate) struct HandoverPoller {
     /// How many turns have run out in haste since the meter was last up to date.
     hasty_failures: usize,
     has_been_refused: bool,
+    /// Whether the last search for the predecessor was denied.
+    #[cfg(feature = "std")]
+    pub is_adoption_denied: bool,
     unheard_searches: u8,
     /// For a device that runs only for each reading: whether any has answered, and if not, their time to contradict an offer.
     #[cfg(feature = "std")]
@@ -257,6 +260,10 @@ impl HandoverPoller {
         let looks_back = (self.has_been_refused || meter.epochs.has_passed_over()) && meter.may_be_early();
         let mut next = (looks_back && search.wanted & Wanted::PREDECESSOR == 0)
             .then_some(self.epoch | Wanted::PREDECESSOR);
+        #[cfg(feature = "std")]
+        if search.wanted & Wanted::PREDECESSOR != 0 {
+            self.is_adoption_denied = search.is_denied();
+        }
         if is_for_handover(search) {
             if search.has_brought_offer() {
                 search.offers.count_search();

@@ -39,10 +39,31 @@ impl<S: Storage> Meter<S> {
         self.newest().terms().epoch
     }
 
-    /// The timetable. Intervals close at the same times in every epoch.
+    /// The newest committee's timetable. Intervals close at the same times in every epoch, but an interval's window and
+    /// cutoff are [its own committee's](Self::committee_at).
     #[inline(never)]
     pub fn schedule(&self) -> &Schedule {
         self.newest().schedule()
+    }
+
+    /// The timetable by which a reading is on time, whichever committee turns out to be in charge.
+    pub(crate) fn shortest_timetable(&self, interval: Interval) -> &Schedule {
+        self.timetables(interval)[0]
+    }
+
+    /// When no committee that may be in charge takes the interval's readings any more.
+    #[inline(never)]
+    pub fn last_cutoff(&self, interval: Interval) -> UnixMs {
+        self.timetables(interval)[1].cutoff(interval)
+    }
+
+    /// Those of an interval's committee and of one that may have taken over unseen, the shorter cutoff first.
+    #[inline(never)]
+    fn timetables(&self, interval: Interval) -> [&Schedule; 2] {
+        let known = self.committee_at(interval).schedule();
+        let announced = self.epochs.announced.as_ref().filter(|(earliest, _)| interval >= *earliest);
+        let other = announced.map_or(known, |(_, committee)| committee.schedule());
+        if other.cutoff_ms < known.cutoff_ms { [other, known] } else { [known, other] }
     }
 
     /// Verifies the handover to the next epoch, and follows it. Readings that the old committee refused are due again.

@@ -26,7 +26,7 @@ impl<S: Storage> Meter<S> {
     /// Notes that a reading has its final answer, so that it is not sent again. The caller must have verified the
     /// receipt.
     pub fn settle(&mut self, now: UnixMs, interval: Interval) -> Result<(), Error> {
-        self.is_clock_ahead &= now > self.schedule().cutoff(interval);
+        self.is_clock_ahead &= now > self.last_cutoff(interval);
         // If the write fails, the reading is not to be sent again at once.
         self.defer(now, interval);
         self.change(now, &mut |_, outbox| {
@@ -58,23 +58,8 @@ impl<S: Storage> Meter<S> {
         reading.is_some_and(|it| it.is_withdrawn() && !self.may_send(now, &it))
     }
 
-    /// When a reading is first sent.
-    pub(crate) fn send_time(&self, interval: Interval) -> UnixMs {
-        #[cfg(feature = "std")]
-        if let Some(prepared) = self.store.storage.prepared(interval) {
-            return prepared.first_sent_ms;
-        }
-        let (schedule, phase) =
-            (self.committee_at(interval).schedule(), self.phase().wrapping_add(self.phase_shift));
-        if cfg!(feature = "std") && self.config.has_repeats {
-            return schedule.halfway_send_time(interval, phase);
-        }
-        let last = self.recorder.last_reading().filter(|last| last.interval == interval);
-        schedule.send_time(interval, phase).max(last.map_or(0, |last| last.held_until_ms))
-    }
-
     fn may_send(&self, now: UnixMs, reading: &OutboxEntry) -> bool {
-        let past_cutoff_ms = now.saturating_sub(self.schedule().cutoff(reading.interval));
+        let past_cutoff_ms = now.saturating_sub(self.last_cutoff(reading.interval));
         let is_sendable = match reading.state {
             ReadingState::Settled | ReadingState::Retired => false,
             ReadingState::Waiting | ReadingState::Undated(_) | ReadingState::Dated(..) => true,
@@ -95,13 +80,12 @@ impl<S: Storage> Meter<S> {
 
     /// Withdraws these readings, if they could still be counted.
     pub(crate) fn withdraw(&mut self, now: UnixMs, is_wrong: &dyn Fn(Interval) -> bool) -> Result<(), Error> {
-        let schedule = *self.schedule();
-        let is_harmful = |interval| is_wrong(interval) && now <= schedule.cutoff(interval);
-        if !self.outbox.waiting().any(is_harmful) {
+        let is_harmful = |meter: &Self, interval| is_wrong(interval) && now <= meter.last_cutoff(interval);
+        if !self.outbox.waiting().any(|it| is_harmful(self, it)) {
             return Ok(());
         }
         self.change(now, &mut |meter, outbox| {
-            outbox.withdraw(is_harmful, meter.unsigned);
+            outbox.withdraw(|it| is_harmful(meter, it), meter.unsigned);
             Ok(())
         })
     }

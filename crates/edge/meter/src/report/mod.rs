@@ -2,6 +2,7 @@
 
 mod agenda;
 pub(crate) mod dealer;
+mod moment;
 pub(crate) mod outbox;
 pub(crate) mod spent;
 

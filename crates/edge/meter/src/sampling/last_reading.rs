@@ -17,18 +17,20 @@ pub(crate) struct LastReading {
     pub end: Sample,
     /// Whether the end's uptime can be compared with those of new samples.
     pub is_same_boot: bool,
-    /// Until when the reading waits for the next sample, which would show if its end was too high.
-    pub held_until_ms: UnixMs,
+    /// The pace of the samples, while the reading waits for the next. That would show if its end was too high.
+    pub pace_ms: Option<u64>,
 }
 
 impl LastReading {
-    /// Holds the reading back if, at this pace, the next sample will come in the first half of the time to the cutoff.
-    pub fn hold(&mut self, schedule: &Schedule, pace_ms: u64) {
+    /// Until when the reading is held back, if the next sample will come in the first half of the time to the cutoff.
+    pub fn held_until(&self, schedule: &Schedule) -> UnixMs {
+        let Some(pace_ms) = self.pace_ms else { return 0 };
         let limit_ms = schedule.close(self.interval).midpoint(schedule.cutoff(self.interval));
         let next_ms = self.end.at_ms.saturating_add(pace_ms);
-        if next_ms <= limit_ms {
-            self.held_until_ms = next_ms.saturating_add(pace_ms).saturating_add(LATE_SAMPLE_MS).min(limit_ms);
+        if next_ms > limit_ms {
+            return 0;
         }
+        next_ms.saturating_add(pace_ms).saturating_add(LATE_SAMPLE_MS).min(limit_ms)
     }
 
     /// Whether this later sample lies between the reading's two, so that the end may have been too high.

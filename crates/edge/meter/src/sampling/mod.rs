@@ -52,18 +52,18 @@ impl<S: Storage> Meter<S> {
         }
         let entries = self.enter(now, recorder, entries)?;
         // The time says nothing of whether a recording has another sample to come.
-        let is_live = now.abs_diff(sample.at_ms) <= self.recorder.tolerance_ms();
-        self.sample_deadline = self.recorder.deadline().filter(|_| is_live);
+        self.awaits_sample = now.abs_diff(sample.at_ms) <= self.recorder.tolerance_ms();
         Ok(entries)
     }
 
     /// Ends an interval with the last sample before its close, if none has come after it and the cutoff draws near. A
     /// [`crate::Device`] does this by itself.
     pub fn handle_timeout(&mut self, now: UnixMs) -> Result<Vec<Entry>, Error> {
-        let Some((_, last)) = self.sample_deadline.take_if(|it| *it <= now).zip(self.recorder.last_sample())
+        let Some((_, last)) = self.sample_deadline().filter(|it| *it <= now).zip(self.recorder.last_sample())
         else {
             return Ok(Vec::new());
         };
+        self.awaits_sample = false;
         let mut recorder = self.recorder.clone();
         let mut entries = Vec::new();
         entries.extend(recorder.close_with_last());
@@ -82,12 +82,6 @@ impl<S: Storage> Meter<S> {
     #[cfg(feature = "std")]
     pub fn inherited(&self) -> Option<Sample> {
         self.recorder.inherited()
-    }
-
-    /// Whether it remembers no sample.
-    #[cfg(feature = "std")]
-    pub fn is_new(&self) -> bool {
-        self.recorder.memory().registers.is_blank()
     }
 
     /// The time of the sample with which the interval under way has started, if it has one.
@@ -131,7 +125,7 @@ impl<S: Storage> Meter<S> {
                         continue;
                     }
                     // A clock that shows a whole interval twice was so wrong that one of the two readings cannot count.
-                    let Schedule { interval_ms, cutoff_ms, .. } = meter.schedule();
+                    let Schedule { interval_ms, cutoff_ms, .. } = meter.committee_at(interval).schedule();
                     if interval.wrapping_add(1) == outbox.loose_end.0 && *cutoff_ms <= interval_ms / 2 {
                         outbox.loose_end = (0, 0);
                     }

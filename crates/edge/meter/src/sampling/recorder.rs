@@ -40,6 +40,7 @@ const REGISTERS_AGE_MS_MAX: u64 = 30_000;
 /// Picks the sample that stands for each boundary, and subtracts consecutive ones.
 #[derive(Clone)]
 pub(crate) struct IntervalRecorder {
+    /// It says only when intervals close. Its window and cutoff may be an earlier committee's.
     schedule: Schedule,
     pub(crate) class: Class,
     tolerance_ms: u64,
@@ -185,7 +186,7 @@ impl IntervalRecorder {
         }
         let reading = mark.and_then(|BoundarySample { boundary_ms, sample: end, .. }| {
             let interval = schedule.last_closed(boundary_ms)?;
-            Some(LastReading { interval, start: None, end, is_same_boot, held_until_ms: 0 })
+            Some(LastReading { interval, start: None, end, is_same_boot, pace_ms: None })
         });
         Self {
             schedule,
@@ -313,7 +314,7 @@ impl IntervalRecorder {
             Some(earlier) if !notes.is_repeat => self.memory.steps.observe(&earlier, &sample),
             _ => {}
         }
-        self.reading.iter_mut().for_each(|reading| reading.held_until_ms = 0);
+        self.reading.iter_mut().for_each(|reading| reading.pace_ms = None);
         if notes.power == Power::NeverCounted && self.memory.flaw == Flaw::None {
             self.memory.flaw = Flaw::Lag;
         }
@@ -323,7 +324,7 @@ impl IntervalRecorder {
             self.memory.registers.note_unseen_rise();
         }
         if let Some((reading, last)) = self.reading.as_mut().filter(|it| it.end == sample).zip(last) {
-            reading.hold(&self.schedule, sample.at_ms.saturating_sub(last.at_ms));
+            reading.pace_ms = Some(sample.at_ms.saturating_sub(last.at_ms));
         }
         if !notes.is_repeat {
             (self.before_last, self.heard, self.is_last_first) = (before_last, Some(sample), is_first);
@@ -344,16 +345,26 @@ impl IntervalRecorder {
         })
     }
 
-    /// If the latest sample could end the interval under way, when to stop waiting for a better one.
+    /// The interval that has started at the mark.
+    pub fn under_way(&self) -> Option<Interval> {
+        self.schedule.last_closed(self.mark.as_ref()?.boundary_ms.saturating_add(self.schedule.interval_ms))
+    }
+
+    /// If the latest sample could end the interval under way, when to stop waiting for a better one. `schedule` is that
+    /// interval's own, and `latest` the moment at which its reading is wanted.
     ///
     /// One that is too early to be [dated](crate::time::floor) would give a reading that cannot count, so the wait goes on. One
     /// that only a very recent word would date is the last resort.
-    pub fn deadline(&self) -> Option<UnixMs> {
-        let close = self.mark.as_ref()?.boundary_ms.saturating_add(self.schedule.interval_ms);
-        let (cutoff_ms, slack_ms) = (self.schedule.cutoff_ms, self.schedule.slack_ms());
+    pub fn deadline(&self, schedule: &Schedule, latest: UnixMs) -> Option<UnixMs> {
+        let close = self.mark.as_ref()?.boundary_ms.saturating_add(schedule.interval_ms);
+        let (cutoff_ms, slack_ms) = (schedule.cutoff_ms, schedule.slack_ms());
         let early_ms = close.checked_sub(self.last.as_ref()?.at_ms)?;
         let wait_ms = match early_ms <= slack_ms - FLOOR_LAG_MS {
-            true => self.tolerance_ms.max(cutoff_ms / 2).min(cutoff_ms - cutoff_ms / 4),
+            true => self
+                .tolerance_ms
+                .max(cutoff_ms / 2)
+                .min(cutoff_ms - cutoff_ms / 4)
+                .min(latest.saturating_sub(close)),
             false => cutoff_ms - cutoff_ms / 16,
         };
         (early_ms <= self.tolerance_ms.min(slack_ms)).then_some(close.saturating_add(wait_ms))
@@ -417,7 +428,8 @@ impl IntervalRecorder {
         let Some(last) = self.last.as_ref().filter(|_| !(is_after_gap && *has_stood_still)) else {
             // Nothing shows how lately the registers still stood, so no time is allowed for the rise.
             return registers.latest_wh().is_some_and(|&wh| self.outruns_class(wh, sample, 0))
-                && *has_stood_still;
+                && *has_stood_still
+                && (is_after_gap || !self.was_seen_to_move(sample.device));
         };
         let mark = self.mark.as_ref().map(|mark| &mark.sample);
         let mark = mark.filter(|mark| mark.at_ms != last.at_ms || *has_stood_still);
@@ -429,6 +441,14 @@ impl IntervalRecorder {
         self.outruns_class([last.import_wh, last.export_wh], sample, elapsed_ms)
             && ((before.import_wh == last.import_wh && last.import_wh != sample.import_wh)
                 || (before.export_wh == last.export_wh && last.export_wh != sample.export_wh))
+    }
+
+    /// Whether the process before has seen the registers leave the mark, and so has judged any thaw itself.
+    fn was_seen_to_move(&self, device: u64) -> bool {
+        let inherited = self.before_last.filter(|it| cfg!(feature = "std") && it.device == device);
+        inherited.zip(self.mark).is_some_and(|(last, BoundarySample { sample: mark, .. })| {
+            last.at_ms > mark.at_ms && last.follows(&mark) && !mark.follows(&last)
+        })
     }
 
     /// Whether a register has risen since an earlier sample with more power than the class allows on average.
@@ -553,7 +573,7 @@ impl IntervalRecorder {
                 let (interval, wh) = (closed?, (net(sample) - net(first)).try_into().ok()?);
                 let start = Some(first);
                 self.reading =
-                    Some(LastReading { interval, start, end: sample, is_same_boot: true, held_until_ms: 0 });
+                    Some(LastReading { interval, start, end: sample, is_same_boot: true, pace_ms: None });
                 Entry::Reading { interval, wh }
             }
             Err(loss) => Entry::Lost(loss),

@@ -24,6 +24,8 @@ struct Polled {
     behind_ms: u64,
     /// From a read to the writing of its answers.
     round_ms: u64,
+    /// From one sample to the next.
+    pace_ms: u64,
     /// The intervals whose reports the operators had in time, signed for the committee in charge.
     counted: BTreeSet<Interval>,
     answers: Vec<Vec<u8>>,
@@ -46,6 +48,7 @@ impl Polled {
             now,
             behind_ms: 0,
             round_ms,
+            pace_ms: 10_000,
             counted: BTreeSet::new(),
             answers: Vec::new(),
             office,
@@ -53,7 +56,7 @@ impl Polled {
     }
 
     fn live_until(&mut self, end: UnixMs) {
-        for uptime_ms in (self.now.next_multiple_of(10_000)..end).step_by(10_000) {
+        for uptime_ms in (self.now.next_multiple_of(self.pace_ms)..end).step_by(self.pace_ms as usize) {
             let (at_ms, import_wh) = (uptime_ms - self.behind_ms, 1 + uptime_ms / 1000);
             let sample = Sample { at_ms, uptime_ms, import_wh, export_wh: 0, device: 1 };
             self.device.meter().sample(at_ms, sample).unwrap();
@@ -122,6 +125,37 @@ fn lost(period_minutes: u64, round_ms: u64, first_ms: u64) -> usize {
 fn a_visit_every_45_minutes_loses_no_reading_and_one_every_four_hours_loses_over_half() {
     assert_eq!([1, 14, 29, 44].map(|first| lost(45, 2_000, first * MINUTE_MS)), [0; 4]);
     assert!(lost(240, 2_000, MINUTE_MS) > JUDGED.count() / 2);
+}
+
+/// Which of the intervals 3 to 8 count, if each has one visit so long after its close. The window is a minute long.
+fn counted_by_one_visit(has_repeats: bool, pace_ms: u64, after_ms: u64) -> Vec<Interval> {
+    let mut it = Polled::new(100);
+    (it.world, it.pace_ms) = (World::with_timetable((INTERVAL_MS, MINUTE_MS, 50 * MINUTE_MS), 26), pace_ms);
+    let meter = Meter::open(it.world.factory().0, Config { has_repeats, ..config() }, it.world.trusted());
+    it.device = Device::new(meter.unwrap(), Network::default(), [1; 32]);
+    let counts = |&interval: &Interval| {
+        it.live_until(close(interval) + after_ms);
+        it.visit(30);
+        it.counted.contains(&interval)
+    };
+    (2..=8).filter(counts).filter(|&interval| interval > 2).collect()
+}
+
+#[test]
+fn a_visit_at_the_windows_end_gets_the_reading_whatever_the_source() {
+    for (has_repeats, pace_ms) in
+        [(true, 1_000), (true, 47_000), (false, 47_000), (false, INTERVAL_MS + 1_300)]
+    {
+        let counted = counted_by_one_visit(has_repeats, pace_ms, MINUTE_MS);
+        assert_eq!(counted, Vec::from_iter(3..=8), "{has_repeats}, every {pace_ms} ms");
+    }
+}
+
+#[test]
+fn no_earlier_visit_shows_the_pace_of_a_source_that_may_follow_the_load() {
+    for pace_ms in [1_000, 47_000] {
+        assert_eq!(counted_by_one_visit(true, pace_ms, MINUTE_MS - 3_000), [0; 0], "every {pace_ms} ms");
+    }
 }
 
 #[test]

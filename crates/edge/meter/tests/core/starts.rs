@@ -78,15 +78,21 @@ fn nor_does_a_gap_that_begins_just_before_a_weeks_end() {
     assert_eq!(marks[0], marks[1]);
 }
 
-/// Pins a limit: journal/bugs/bug-idle-restart-shows-load.md.
+fn shows_nothing_after_an_idle_interval(attack: Attack) -> bool {
+    let [least, under, over, most] = [101, 1001, 1201, 2001].map(|wh| seen(attack, 0, wh));
+    assert!(least == under && over == most, "{attack:?} shows more than one bit");
+    under == over
+}
+
 #[test]
-fn without_a_power_a_restart_after_an_idle_interval_shows_only_whether_the_home_used_over_1100_wh() {
-    let are_alike = [Attack::WarmRestart, Attack::Restart].map(|attack| {
-        let [least, under, over, most] = [101, 1001, 1201, 2001].map(|wh| seen(attack, 0, wh));
-        assert!(least == under && over == most, "{attack:?}");
-        under == over
-    });
-    assert_eq!(are_alike, [false; 2]);
+fn a_restart_after_an_idle_interval_shows_nothing_that_the_process_before_has_seen() {
+    assert!(shows_nothing_after_an_idle_interval(Attack::WarmRestart));
+}
+
+#[test]
+#[should_panic(expected = "known issue: idle-restart-shows-load")]
+fn nor_does_one_that_is_left_no_sample_and_shown_no_power() {
+    assert!(shows_nothing_after_an_idle_interval(Attack::Restart), "known issue: idle-restart-shows-load");
 }
 
 #[test]

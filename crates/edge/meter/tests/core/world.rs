@@ -35,6 +35,8 @@ pub fn config() -> Config {
 pub struct World {
     epochs: Vec<Rehearsal>,
     pub committee_chain: CommitteeChain,
+    /// The next committee's timetable, if it is to have another.
+    pub next_schedule: Option<Schedule>,
 }
 
 impl World {
@@ -85,7 +87,8 @@ impl World {
     }
 
     fn from_first(first: Rehearsal) -> Self {
-        Self { committee_chain: CommitteeChain::new(Arc::new(first.sign().unwrap())), epochs: vec![first] }
+        let committee_chain = CommitteeChain::new(Arc::new(first.sign().unwrap()));
+        Self { committee_chain, epochs: vec![first], next_schedule: None }
     }
 
     pub fn trusted(&self) -> Arc<Committee> {
@@ -125,7 +128,11 @@ impl World {
         let (old, mut next) = (self.epochs.last().unwrap(), rehearsal(self.epochs.len() as u64));
         let (epoch, committee) = (old.terms.epoch, old.terms.fingerprint());
         (next.terms.epoch, next.terms.previous) = (epoch + 1, committee);
-        (next.terms.schedule, next.terms.notice_intervals) = (old.terms.schedule, old.terms.notice_intervals);
+        next.terms.schedule = self.next_schedule.unwrap_or(old.terms.schedule);
+        next.terms.notice_intervals = old.terms.notice_intervals;
+        for (member, old) in next.terms.members.iter_mut().zip(&old.terms.members) {
+            member.workers[0].url.clone_from(&old.workers[0].url);
+        }
         (next.terms.utility, next.utility) = (old.terms.utility, old.utility.clone());
         let (place, file) = (Place { sequence: 0, previous: committee }, next.sign().unwrap().file().clone());
         let amendment = amend(place, file.clone());

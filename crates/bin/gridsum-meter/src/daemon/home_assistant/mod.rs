@@ -16,7 +16,7 @@ use crate::daemon::clock::{self, ClockReading};
 use crate::daemon::error::DaemonError;
 use crate::daemon::sample::SourceEvent;
 use api::{ApiClient, ApiError};
-use freshness::{Freshness, SensorFault};
+use freshness::Freshness;
 use outages::Outages;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -42,13 +42,10 @@ pub struct HomeAssistant {
     /// The power that is being given to the grid, if the meter has a separate sensor for that.
     pub export_power: Option<String>,
     /// A sensor that changes every few seconds whatever the load, such as the meter's clock. If none is given, one is
-    /// looked for among the meter's sensors. Failing that, the times of its telegrams serve, or else the power and the
-    /// energy until they first stand still.
+    /// looked for among the meter's sensors. Failing that, the times of its telegrams serve.
     pub alive: Option<String>,
     /// A binary sensor that is on while the home's supply is off.
     pub outage: Option<String>,
-    /// Made when the power and the energy have stood still, and for a new meter at once. It is then refused without better signs, since it would be silent whenever the home is idle.
-    pub refusal_file: PathBuf,
 }
 
 /// Where the signs of life come from.
@@ -56,8 +53,6 @@ enum Signs {
     Sensors(Vec<String>),
     /// See [`telegram_times`].
     Telegrams,
-    /// The power and the energy, for want of better.
-    Load,
 }
 
 impl Signs {
@@ -65,10 +60,6 @@ impl Signs {
         match self {
             Self::Sensors(alive) => tracing::info!("taking signs of life from {}", alive.join(", ")),
             Self::Telegrams => tracing::info!("taking signs of life from the times of the meter's telegrams"),
-            Self::Load => tracing::warn!(
-                "the meter's clock and voltage were not found, so it runs only until its power and energy first stand \
-                 still. Enable one of them, and give --alive-sensor"
-            ),
         }
     }
 }
@@ -90,10 +81,10 @@ impl HomeAssistant {
             let fetched = match &signs {
                 Some(Signs::Sensors(alive)) => api.fetch(alive),
                 Some(Signs::Telegrams) => api.fetch_with_telegram(),
-                Some(Signs::Load) => api.fetch(&self.load_sensors()),
                 None => match self.find_signs(&mut api) {
-                    Ok(Signs::Load) if self.refusal_file.exists() => return Err(DaemonError::NoAliveSensor),
-                    Ok(found) => {
+                    // To go by the load, and stop when the home is first idle, would show that.
+                    Ok(None) => return Err(DaemonError::NoAliveSensor),
+                    Ok(Some(found)) => {
                         signs.insert(found).log();
                         continue;
                     }
@@ -105,6 +96,7 @@ impl HomeAssistant {
                 Err(error) => {
                     freshness.forget();
                     outages.forget_counters();
+                    outages.poll_alone(self, &api).into_iter().try_for_each(&mut tell)?;
                     tell(SourceEvent::Skipped(format!("cannot read {}: {error}; trying again", self.url)))?;
                     std::thread::sleep(RETRY_PAUSE);
                     continue;
@@ -112,42 +104,23 @@ impl HomeAssistant {
             };
             match freshness.check(values, asked_ms, ClockReading::now()) {
                 Ok(events) => outages.surround(events).try_for_each(&mut tell)?,
-                Err(SensorFault::Stale(_)) if matches!(signs, Some(Signs::Load)) => {
-                    self.demand_signs()?;
-                    // Better signs may have come since the start.
-                    signs = None;
-                    freshness.forget();
-                }
                 Err(fault) => tell(SourceEvent::Skipped(format!("no readings are made: {fault}")))?,
             }
             std::thread::sleep(POLL_PAUSE);
         }
     }
 
-    /// From now on, the load is no sign of life.
-    pub(crate) fn demand_signs(&self) -> Result<(), DaemonError> {
-        let file = &self.refusal_file;
-        std::fs::write(file, "").map_err(|error| DaemonError::Input(file.display().to_string(), error))
-    }
-
-    fn load_sensors(&self) -> Vec<String> {
-        let energy = self.import_energy.iter().chain(&self.export_energy);
-        energy.chain([&self.power]).chain(&self.export_power).cloned().collect()
-    }
-
-    fn find_signs(&self, api: &mut ApiClient) -> Result<Signs, ApiError> {
-        Ok(match self.find_alive(api)? {
-            alive if !alive.is_empty() => Signs::Sensors(alive),
-            _ if api.last_telegram().is_some() => Signs::Telegrams,
-            // A refusal ends the program, so it waits for a sensor that may come back.
-            _ if self.refusal_file.exists()
-                && let Some(sensor) =
-                    signs::candidates(self).into_iter().flatten().find(|it| api.is_down(it)) =>
-            {
-                return Err(ApiError::Unavailable(sensor));
-            }
-            _ => Signs::Load,
-        })
+    fn find_signs(&self, api: &mut ApiClient) -> Result<Option<Signs>, ApiError> {
+        let alive = self.find_alive(api)?;
+        if !alive.is_empty() {
+            return Ok(Some(Signs::Sensors(alive)));
+        }
+        if api.last_telegram().is_some() {
+            return Ok(Some(Signs::Telegrams));
+        }
+        // A refusal ends the program, so it waits for a sensor that may come back.
+        let down = signs::candidates(self).into_iter().flatten().find(|it| api.is_down(it));
+        down.map_or(Ok(None), |sensor| Err(ApiError::Unavailable(sensor)))
     }
 
     /// The meter's own sensors that change whatever the load, if it has any.

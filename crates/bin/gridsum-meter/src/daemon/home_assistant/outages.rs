@@ -32,7 +32,10 @@ impl Outages {
         let mut counts = self.counts;
         for (count, sensor) in counts.iter_mut().zip(counters) {
             let state = match sensor.as_ref().map(|it| api.state(it)).transpose() {
-                Err(ApiError::Unavailable(_)) => None,
+                // The DSMR integration shows a count of 0 as `unknown`.
+                Err(ApiError::Unavailable(sensor)) => {
+                    (count.is_none() && !api.is_down(&sensor)).then(|| "0".into())
+                }
                 state => state?,
             };
             *count = state.and_then(|it| it.parse::<f64>().ok()).map(|it| it as u64).or(*count);
@@ -40,6 +43,16 @@ impl Outages {
         self.was_off |= power_failures::differ(self.counts, counts);
         self.has_new_counts |= std::mem::replace(&mut self.counts, counts) != counts;
         Ok(())
+    }
+
+    /// Reads the sensor for outages after a poll has failed, since the meter's own sensors are away while its supply is off.
+    pub fn poll_alone(&mut self, source: &HomeAssistant, api: &ApiClient) -> Option<SourceEvent> {
+        let is_off = match api.state(source.outage.as_ref()?) {
+            Ok(state) => state != "off",
+            Err(error) => matches!(error, ApiError::Unavailable(_)),
+        };
+        self.was_off |= is_off;
+        is_off.then_some(SourceEvent::Interrupted)
     }
 
     /// Looks for the counters again. A poll fails while a sensor is being enabled.

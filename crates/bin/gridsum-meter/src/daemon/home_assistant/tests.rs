@@ -1,6 +1,7 @@
 //! The rules are played in virtual time against a made-up home, and the client against a stand-in for the API.
 
 use super::api::{ApiError, SensorValues};
+use super::freshness::SensorFault;
 use super::*;
 use gridsum_meter::Sample;
 use serde_json::{Value, json};
@@ -22,7 +23,6 @@ fn sensors() -> HomeAssistant {
         export_power: None,
         alive: None,
         outage: None,
-        refusal_file: PathBuf::new(),
     }
 }
 
@@ -73,24 +73,6 @@ fn samples_keep_the_pace_of_the_polls_however_often_the_sensors_change() {
         let steady = Vec::from_iter(used[0]..=used[used.len() - 1]);
         assert!(used == steady && used.len() > 3500 && faults.is_empty(), "{update_s} s: {faults:?}");
     }
-}
-
-/// Who reported is public, so a meter that fell silent whenever its home used little would show that nobody is in.
-#[test]
-fn a_low_and_wavering_load_is_sampled_every_second_with_no_clock() {
-    let (truth, signs) = (home(|second| if second < 20 { 500.0 } else { 2.0 }), sensors().load_sensors());
-    let (used, faults) = play(|second| {
-        let SensorValues { import_wh, export_wh, power_w, .. } = &truth[second];
-        let state = |sensor: &String| match sensor.as_str() {
-            "sensor.day" => import_wh[0].to_string(),
-            "sensor.night" => import_wh[1].to_string(),
-            "sensor.export" => export_wh[0].to_string(),
-            "sensor.power" => power_w.to_string(),
-            other => panic!("the home has no {other}"),
-        };
-        SensorValues { alive: signs.iter().map(state).collect(), ..truth[second].clone() }
-    });
-    assert_eq!((used, faults), (Vec::from_iter(1..3600), vec![]));
 }
 
 #[test]
@@ -164,7 +146,9 @@ fn stand_in() -> String {
                 "/api/states/sensor.rising" => Some((&*rising, "Wh")),
                 "/api/states/binary_sensor.calm" => Some(("off", "")),
                 "/api/states/binary_sensor.dark" => Some(("on", "")),
-                "/api/states/sensor.gone" => Some(("unavailable", "kWh")),
+                "/api/states/sensor.gone" | "/api/states/sensor.unplugged_energy" => {
+                    Some(("unavailable", "kWh"))
+                }
                 "/api/states/sensor.nan" => Some(("nan", "kWh")),
                 "/api/states/sensor.net" => Some(("-3.5", "kWh")),
                 "/api/states/sensor.endless" => Some((&*endless, "Wh")),
@@ -319,53 +303,24 @@ fn a_home_that_uses_nothing_is_sampled_by_its_meters_own_clock_or_voltages() {
     }
 }
 
-/// Pins a limit: journal/bugs/bug-home-assistant-without-life.md.
 #[test]
-fn a_meter_with_no_sign_of_life_of_its_own_is_refused_for_good_once_it_has_stood_still() {
+fn a_meter_with_no_sign_of_life_of_its_own_is_refused_whatever_its_load() {
     let (source, _file) = with_token("secret");
-    for (energy, power) in
-        [("bare_energy", "bare_power"), ("dsmr_energy_2", "dsmr_power_2"), ("p1_energy", "dsmr_power")]
-    {
-        let folder = tempfile::tempdir().unwrap();
-        let source = HomeAssistant { refusal_file: folder.path().join("refusal"), ..source.clone() };
-        let busy = idle_meter(&source, "rising", "power");
-        assert!(first_sample(&busy).is_ok());
-        // Once it has been idle, a load does not bring it back.
-        for meter in [idle_meter(&source, energy, power), busy] {
-            let ended = first_sample(&meter);
-            assert!(matches!(ended, Err(DaemonError::NoAliveSensor)), "{power}: {ended:?}");
-        }
+    let idle =
+        [("bare_energy", "bare_power"), ("dsmr_energy_2", "dsmr_power_2"), ("p1_energy", "dsmr_power")];
+    for (energy, power) in idle.into_iter().chain([("rising", "power")]) {
+        let ended = first_sample(&idle_meter(&source, energy, power));
+        assert!(matches!(ended, Err(DaemonError::NoAliveSensor)), "{power}: {ended:?}");
     }
-    let starting = first_sample(&idle_meter(&source, "gone", "power"));
-    assert!(matches!(starting, Err(DaemonError::NoReading(_))), "it waits: {starting:?}");
-}
-
-#[tokio::test]
-async fn a_new_meter_with_no_sign_of_life_is_refused_whatever_its_load() {
-    let ((source, _file), site) = (with_token("secret"), crate::daemon::restart_tests::Site::new());
-    let source = HomeAssistant { refusal_file: site.folder.path().join("refusal"), ..source };
-    let busy = crate::daemon::SampleSource::HomeAssistant(idle_meter(&source, "rising", "power"));
-    let timing = crate::daemon::Timing {
-        clock: crate::daemon::TimeSource::Host,
-        winter_offset_hours: 1,
-        tolerance_ms: 30_000,
-    };
-    let running = site.daemon("127.0.0.1:1").run(busy, timing, "1".parse().unwrap(), drop);
-    let ended = tokio::time::timeout(Duration::from_secs(60), running).await;
-    assert!(matches!(ended, Ok(Err(DaemonError::NoAliveSensor))), "{ended:?}");
-
-    let starting =
-        std::thread::spawn(move || first_sample(&idle_meter(&source, "down_energy", "down_power")));
-    assert!(
-        matches!(starting.join().unwrap(), Err(DaemonError::NoReading(_))),
-        "it waits for an unavailable sensor"
-    );
+    for (energy, power) in [("gone", "power"), ("down_energy", "down_power")] {
+        let starting = first_sample(&idle_meter(&source, energy, power));
+        assert!(matches!(starting, Err(DaemonError::NoReading(_))), "it waits for a sensor: {starting:?}");
+    }
 }
 
 #[test]
 fn a_dsmr_meter_with_neither_clock_nor_voltage_is_sampled_while_its_telegrams_come() {
-    let ((source, _file), refusal) = (with_token("secret"), tempfile::NamedTempFile::new().unwrap());
-    let source = HomeAssistant { refusal_file: refusal.path().into(), ..source };
+    let (source, _file) = with_token("secret");
     let [quiet, hung, old] = ["quiet", "hung", "old"]
         .map(|it| first_sample(&idle_meter(&source, &format!("{it}_energy"), &format!("{it}_power"))));
     assert_eq!(quiet.unwrap().import_wh, 1_234_567);
@@ -385,7 +340,7 @@ fn a_power_failure_or_an_outage_sensor_interrupts_the_samples() {
             told += match event {
                 SourceEvent::Sample(..) => "s",
                 SourceEvent::Interrupted => "I",
-                SourceEvent::PowerFailures([Some(12), None]) => "c",
+                SourceEvent::PowerFailures([Some(12), Some(0)]) => "c",
                 SourceEvent::Skipped(_) => "!",
                 _ => "",
             };
@@ -401,7 +356,12 @@ fn a_power_failure_or_an_outage_sensor_interrupts_the_samples() {
     for told in [told("cut", None), told("felled", None), told("bare", Some("binary_sensor.dark"))] {
         assert!(told.ends_with("IsIIs"), "{told}");
     }
-    for unusable in ["sensor.gone", "sensor.typo", "sensor.day"] {
-        assert_eq!(told("bare", Some(unusable)), "!");
+    for (unusable, expected) in [("sensor.gone", "I!"), ("sensor.typo", "!"), ("sensor.day", "I!")] {
+        assert_eq!(told("bare", Some(unusable)), expected);
     }
+    // The meter's own sensors are away while it has no supply.
+    assert_eq!(
+        ["dark", "calm"].map(|it| told("unplugged", Some(&format!("binary_sensor.{it}")))),
+        ["I!", "!"]
+    );
 }
