@@ -65,6 +65,13 @@ pub async fn tcp_then<T, G: Future<Output = io::Result<T>>>(
     race(addresses, tokio::time::sleep, connect, greet).await.map_err(|error| error.unwrap_or_else(nameless))
 }
 
+/// Has the kernel hold only about so many bytes that it has yet to send, and drop them if the stream is closed. Writes then show
+/// how the link moves, and a stream that is given up takes no more of it.
+pub fn queue_little(stream: &TcpStream, unsent_bytes: u32) -> io::Result<()> {
+    socket2::SockRef::from(stream).set_tcp_notsent_lowat(unsent_bytes)?;
+    stream.set_zero_linger()
+}
+
 /// [`tcp_then`] on any runtime. Of the errors, it gives a greeting's if there is one, and otherwise the first.
 pub async fn race<S, T, E, P, C, G>(
     addresses: &[SocketAddr],

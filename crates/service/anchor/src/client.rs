@@ -21,6 +21,16 @@ pub trait Transport: Send + Sync {
     /// Tries once, and gives up after a while. `failures` counts the earlier tries of this request, and unless it is 0,
     /// the transport pauses first.
     fn exchange(&self, request: Vec<u8>, failures: u32) -> BoxFuture<'_, io::Result<Vec<u8>>>;
+
+    /// The same for a request about the shelf, for which no ack or vote waits.
+    fn exchange_for_shelf(&self, request: Vec<u8>, failures: u32) -> BoxFuture<'_, io::Result<Vec<u8>>> {
+        self.exchange(request, failures)
+    }
+
+    /// How much of an item to send in one such request.
+    fn piece_bytes(&self) -> usize {
+        PIECE_BYTES
+    }
 }
 
 /// Reads and writes one worker's cells. Each call asks until it has an authentic answer, however long that takes.
@@ -169,9 +179,10 @@ impl Client {
     pub async fn shelve_from(&self, item: Item, mut file: impl io::Read + io::Seek) -> io::Result<bool> {
         let (content, mut offset) = (Content::of(blake3::Hasher::new().update_reader(&mut file)?), 0);
         while offset < content.length {
-            let mut bytes = Vec::with_capacity(PIECE_BYTES.min(content.length as usize));
+            let piece_bytes = self.0.transport.piece_bytes();
+            let mut bytes = Vec::with_capacity(piece_bytes.min(content.length as usize));
             file.seek(SeekFrom::Start(offset))?;
-            if file.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut bytes)? == 0 {
+            if file.by_ref().take(piece_bytes as u64).read_to_end(&mut bytes)? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             let Reply::Filled(filled) = self.order(Order::Put { item, content, offset, bytes }).await else {
@@ -245,9 +256,14 @@ impl Client {
         take: impl Fn(A) -> Option<T>,
     ) -> T {
         let Shared { transport, key, owner, nonce, trouble, metrics } = &*self.0;
-        let (request, mut failures) = (call(nonce.fetch_add(1, Ordering::Relaxed), *owner).seal(key), 0);
+        let call = call(nonce.fetch_add(1, Ordering::Relaxed), *owner);
+        let (is_for_shelf, request, mut failures) = (matches!(call, Call::Shelf { .. }), call.seal(key), 0);
+        drop(call);
         loop {
-            let answer = transport.exchange(request.clone(), failures).await;
+            let answer = match is_for_shelf {
+                true => transport.exchange_for_shelf(request.clone(), failures).await,
+                false => transport.exchange(request.clone(), failures).await,
+            };
             let why = match answer.map(|bytes| open_answer(key, &request, &bytes).and_then(&take)) {
                 Ok(Some(taken)) => {
                     *trouble.lock() = None;

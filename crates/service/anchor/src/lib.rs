@@ -35,6 +35,7 @@ mod in_memory;
 mod key;
 mod message;
 mod metrics;
+mod pace;
 mod post;
 mod server;
 mod shelf;

@@ -4,7 +4,7 @@ use crate::message::{Answer, Call, Outcome, Request, seal_answer};
 use crate::metrics::ServerMetrics;
 use crate::shelf::{Folder, Order, Reply, Shelf};
 use crate::store::Store;
-use crate::tcp::{Connection, PATIENCE};
+use crate::tcp::{Connection, Motion, PATIENCE};
 use crate::{Cells, Key, Owner};
 use anyhow::Context;
 use axum::Router;
@@ -221,8 +221,9 @@ impl Door {
 
     /// Ends the connection at the first thing that is wrong.
     async fn converse(self, mut connection: Connection) -> Option<()> {
+        let motion = Motion::default();
         loop {
-            let sealed = connection.receive().await.ok()?;
+            let sealed = connection.receive(&motion).await.ok()?;
             let (back, answer) = oneshot::channel();
             match Call::open(&self.key, &sealed)? {
                 Call::Cell(request) => self.jobs.upgrade()?.send((sealed, request, back)).await.ok()?,
@@ -230,7 +231,7 @@ impl Door {
                     self.orders.upgrade()?.send((sealed, (owner, order), back)).await.ok()?
                 }
             }
-            connection.send(&answer.await.ok()?).await.ok()?;
+            connection.send(&answer.await.ok()?, &motion).await.ok()?;
         }
     }
 }
