@@ -202,6 +202,31 @@ fn begin_lane_with(bench: &mut Bench, operator: u8, body: Body) {
     bench.restart(operator);
 }
 
+/// Every log has this first batch of an operator's lane, as an earlier program left it.
+pub fn store_everywhere(bench: &mut Bench, operator: u8, body: Body) {
+    begin_lane_with(bench, operator, body);
+    let first = bench.node(operator).ledger.last().cloned().expect("it has just been written");
+    for other in
+        Vec::from_iter(ALL.iter().copied().filter(|&it| it != operator && bench.node(it).round.is_some()))
+    {
+        bench.node(other).ledger.push(first.clone());
+        bench.restart(other);
+    }
+}
+
+#[test]
+fn no_annex_is_taken_from_a_peer() {
+    let first = || Declaration::new(vec![(0, 1)], 0..1, 50);
+    let annex = Annex { renamed: vec![1], meters: Vec::new() };
+    let followed = [Body::Disowned(first()), Body::Annexed(first(), annex.into())].map(|body| {
+        let mut bench = Bench::new(&[50]);
+        begin_lane_with(&mut bench, 1, body);
+        bench.run_until(2_000);
+        bench.progress(2).lane_entries[0]
+    });
+    assert_eq!(followed, [1, 0]);
+}
+
 /// Operators 1 and 2 begin their lanes with this, and operators 3 to 5 disown those meters of a district of 110.
 fn beside_liars(lie: Option<Declaration>, honest: [Range<u64>; 3], reporting: Range<usize>) -> Publication {
     let mut bench = Bench::new(&[110]);
@@ -498,16 +523,13 @@ fn with_renaming(
     reporting: Range<usize>,
 ) -> Publication {
     let mut bench = Bench::new(districts);
-    disown(&mut bench, counts);
     for &operator in renamers {
         let count = counts[usize::from(operator) - 1] as u32;
         let first = Declaration::new(vec![(0, count)], 0..count, districts.iter().sum());
-        begin_lane_with(
-            &mut bench,
-            operator,
-            Body::Annexed(first, Annex { renamed: vec![1], meters: Vec::new() }.into()),
-        );
+        let annex = Annex { renamed: vec![1], meters: Vec::new() };
+        store_everywhere(&mut bench, operator, Body::Annexed(first, annex.into()));
     }
+    disown(&mut bench, counts);
     (bench.node(6).round, bench.node(7).round) = (None, None);
     bench.send_own_numbers(reporting);
     bench.finish()

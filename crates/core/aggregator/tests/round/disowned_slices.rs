@@ -316,18 +316,11 @@ fn silent_meters_cost_no_total_even_where_three_workers_never_hear_from_their_le
 /// The leads of operators 1 and 2 begin their lanes with this count, and name these meters of the second slice.
 fn lie_as_leads(workers: &mut Workers, count: u32, named: &[usize]) {
     for liar in [1, 2] {
-        let (seat, first) = (
-            workers.leads.node(liar).seat.clone(),
-            Declaration { counts: vec![(0, count)], bitmap: Vec::new() },
-        );
+        let first = Declaration { counts: vec![(0, count)], bitmap: Vec::new() };
         let meters = named.iter().map(|it| (0, workers.meters[*it])).chain([(u32::MAX, workers.meters[0])]);
         let annex =
             Annex { renamed: vec![1, 0, 0, 0, 0, 0, 0, 0, 0, 1 << 5], ..Annex::new(meters, &first) }.into();
-        let body = Body::Annexed(first, annex);
-        let (first, _) =
-            Batch::sign(&seat.scope(0), seat.me.operator, Default::default(), body, &seat.secrets.signing);
-        workers.leads.node(liar).ledger.push(Record::Followed(first));
-        workers.leads.restart(liar);
+        crate::disowned::store_everywhere(&mut workers.leads, liar, Body::Annexed(first, annex));
     }
 }
 
@@ -337,8 +330,8 @@ fn where_no_worker_is_told_two_lying_leads_can_neither_raise_a_discount_nor_lowe
         for (reporting, wh) in [(30..90, Some(60)), (30..89, None)] {
             let mut workers = Workers::new();
             workers.leads.link = |_, _, message| !matches!(message, Message::Disowned(_));
-            workers.disown(&[3, 4, 5], 0..40);
             lie_as_leads(&mut workers, count, &named);
+            workers.disown(&[3, 4, 5], 0..40);
             assert_eq!(workers.close(reporting).wh(), wh, "{count}");
         }
     }
@@ -349,10 +342,10 @@ fn where_no_worker_is_told_two_lying_leads_can_neither_raise_a_discount_nor_lowe
 fn no_count_is_lowered_by_the_silent_meters_of_another_register() {
     let mut workers = Workers::new();
     workers.leads.link = |_, _, message| !matches!(message, Message::Disowned(_));
+    lie_as_leads(&mut workers, 0, &Vec::from_iter(0..30));
     [(3, 30), (4, 15), (5, 0)]
         .into_iter()
         .for_each(|(operator, first)| workers.disown(&[operator], first..40));
-    lie_as_leads(&mut workers, 0, &Vec::from_iter(0..30));
     assert!(workers.close(30..89).is_barred());
 }
 
