@@ -53,6 +53,11 @@ An internal review, by a model, tried to break it on paper and in the search. Ea
 | A proved forker was skipped. | A restart forgets the proof. | Peers repeat it. |
 | Calendars were to get the count. | A period is open for 35 days, in which two reboots are routine. | They do not. |
 
+Once it was built, an attack found that [a damaged anchor passed for a sound one](bugs/bug-damaged-anchor-allows-count.md).
+
+Of 300 fresh blackouts in the simulator, three stalled. In each the power failed within 50 ms of the close, when the simulated record was still blank, so the boots passed for first starts. A real record has a life from its first start on.
+The plan now gives each machine one, and all 300 pass, those three among them.
+
 ## The options that lost
 
 [The search](../experiments/restarts/model.py) gives each of seven operators a role, and lets the attacker choose witnesses, who hears whom, and each liar's answer to each node. It leaves out Simplex's views, hacked meters, forced seals, lives, clocks, recoveries and calendars.

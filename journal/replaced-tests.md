@@ -909,6 +909,9 @@ No limit, timing, workload or seed changed.
 | the simulator's judge | A process that inherits a time, and starts during a jump ahead, [is judged by the time from before](bugs/bug-simulator-inherits-no-time.md), as one that runs through it is. |
 | the simulator's anchor | One that is resumed with its memory keeps its run, as a real one does. That is stricter. |
 | every liar | It says that it is cold, which helps a restored node to the count. That is stricter for safety. Tests of liveness have absent operators too. |
+| `a_damaged_file_is_kept_and_its_sound_part_is_used` | It demanded that the store keep its name, which [was a bug](bugs/bug-damaged-anchor-allows-count.md). It now demands a new one, and the same cells. |
+| `a_blackout_beside_faulty_operators_needs_nobody`, which is new | Its machines [now have a first start](five-cold-operators.md#what-the-first-design-got-wrong). The three seeds that failed without one are a test. |
+| the aggregator's tests of annexes | Peers no longer take one, so it is put in every log, and not only its author's. They demand the same totals. |
 | those in the aggregator's `witnesses.rs` | A node in doubt is cold and may count. That is stricter. |
 
 ## The tests of backups

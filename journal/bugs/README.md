@@ -90,17 +90,16 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
-- [backup-destroys-last-copy](bug-backup-destroys-last-copy.md): a backup of damaged files removed the last sound one.
-- [backup-trusted-by-name](bug-backup-trusted-by-name.md): a backup was trusted by its name, and missed changes.
-- [backup-on-the-bare-mount](bug-backup-on-the-bare-mount.md): `backup --follow` wrote to the node's own disk once its storage was unmounted.
-- [nodes-user-steers-backup](bug-nodes-user-steers-backup.md): the node's user could have root destroy the backup.
 - [adoption-lost](bug-adoption-lost.md): one failed write, and later a blackout, stopped totals for good.
 - [anchor-clock-stalls-reboot](bug-anchor-clock-stalls-reboot.md): a step of an anchor's clock makes a reboot wait.
 - [anchor-key-open-to-group](bug-anchor-key-open-to-group.md): an anchor's key was accepted although its group could open it.
 - [anchor-restart-after-move](bug-anchor-restart-after-move.md): an anchor's restart stopped a node that had moved.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
+- [backup-destroys-last-copy](bug-backup-destroys-last-copy.md): a backup of damaged files removed the last sound one.
 - [backup-keeps-rot](bug-backup-keeps-rot.md): a backup took damaged keys, and said to destroy the sound ones.
+- [backup-on-the-bare-mount](bug-backup-on-the-bare-mount.md): `backup --follow` wrote to the node's own disk once its storage was unmounted.
 - [backup-sealed-to-former-key](bug-backup-sealed-to-former-key.md): after a failed change of key, a backup was sealed to the former one.
+- [backup-trusted-by-name](bug-backup-trusted-by-name.md): a backup was trusted by its name, and missed changes.
 - [blackout-and-lost-disk](bug-blackout-and-lost-disk.md): a power cut that cost one disk stopped all totals.
 - [blackout-and-restore](bug-blackout-and-restore.md): a power cut beside a restored machine waits for a person.
 - [blackout-beside-liar](bug-blackout-beside-liar.md): after a blackout, one faulty operator left an interval without totals.
@@ -109,6 +108,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [clock-breaks-anchor](bug-clock-breaks-anchor.md): a clock that is wrong for seconds ends an anchor's word.
 - [copy-without-notes](bug-copy-without-notes.md): a record's copy vouched for notes of votes that were gone.
 - [crash-loses-late-date](bug-crash-loses-late-date.md): a crash at the end of a stall lost an interval's date.
+- [damaged-anchor-allows-count](bug-damaged-anchor-allows-count.md): a damaged anchor passed for one that has kept its disk.
 - [day-long-jump-before-first-interval](bug-day-long-jump-before-first-interval.md): a jump of over 12 hours into the first interval is followed.
 - [early-files-refused](bug-early-files-refused.md): what commit 98886d6b stored no longer opened.
 - [early-spare](bug-early-spare.md): two machines both pass for an operator's first.
@@ -135,6 +135,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [move-waits](bug-move-waits.md): a node on a new machine serves nothing beside two absent operators.
 - [names-file-stops-archive](bug-names-file-stops-archive.md): one failed sync kept a node from storing any totals.
 - [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
+- [nodes-user-steers-backup](bug-nodes-user-steers-backup.md): the node's user could have root destroy the backup.
 - [original-passes-for-first-anchor](bug-original-passes-for-first-anchor.md): the original of a copied anchor passed for the first anchor.
 - [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
 - [outage-clock-wait](bug-outage-clock-wait.md): after an outage, healthy nodes lose an interval while they doubt their clocks.
@@ -180,6 +181,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
 - [stall-fills-tails](bug-stall-fills-tails.md): after a stall the anchor kept no tail of the live rounds.
 - [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
+- [thin-anchor-link](bug-thin-anchor-link.md): a thin link to the anchor jammed.
 - [three-restarts-stop-totals](bug-three-restarts-stop-totals.md): three sites that restarted in their first boot stopped all totals.
 - [trial-restore-needs-folder](bug-trial-restore-needs-folder.md): a trial restore failed if its folder's name ended in a dot.
 - [twin-anchors-look-alike](bug-twin-anchors-look-alike.md): two copies of one anchor could both pass for the first.

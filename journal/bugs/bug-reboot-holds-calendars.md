@@ -13,6 +13,7 @@ The voucher has the anchor's start by both machines' clocks, and is void once ei
 **Tried.**
 
 - *An anchor that has been up since the period could first be proposed,* as for intervals. That is 35 days, and a spare's own anchor can be up that long and know nothing.
+- *[The count of five](../five-cold-operators.md),* on paper. It takes five boots in one interval for a blackout. But a period is open to proposals for 35 days, in which two reboots are routine, so one restored site beside two liars would sign a second calendar.
 - *Trusting the voucher after a move.* A spare may have approved a calendar through another anchor. So a node that has moved needs [more than the voucher](bug-moved-node-holds-calendars.md).
 
 One case is worse than without an anchor. The operator takes the anchor out of the settings but leaves it running, approves a calendar, and then restores the node to its old settings. So the guide says to stop an anchor that is no longer used.

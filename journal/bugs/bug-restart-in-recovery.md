@@ -14,6 +14,6 @@ The tester named three more ways by reading:
 
 **Fix.** A disowned line now asks for a recovery, in whatever process and with or without a vote. The line stays until the anchor has taken the new log, and nothing leaves before the record has adopted it. With no seat, the line is only marked.
 
-**Test.** `a_recovery_is_taken_up_again_after_a_restart_at_any_moment` kills the process at 38 moments, 50 ms apart. The refusal and the missing seat have no test of their own.
+**Test.** `a_recovery_is_taken_up_again_after_a_restart_at_any_moment` kills the process at 38 moments, 50 ms apart. It cannot strike between the adoption and the anchor's write, since a simulated request arrives though its sender dies. `a_recovery_ends_only_once_the_anchor_has_taken_the_new_log` has that order, and the refusal. The missing seat has no test.
 
 **Cost.** The round's writer waits for one write to the anchor, once.

@@ -16,7 +16,7 @@ const BYTES_MAX: usize = 64 << 20;
 /// What a cell counts for beside its content.
 const OVERHEAD_BYTES: usize = 256;
 
-/// A random name, which is new whenever an anchor begins blank.
+/// A random name, which is new whenever an anchor begins blank or finds that it has lost writes.
 pub type StoreId = [u8; 16];
 
 /// All that is on an anchor's disk.
@@ -47,6 +47,11 @@ impl Cells {
         let shelf = Shelf::new(Memory::default(), SHELF_MIB << 20);
         let (workers, tails) = Default::default();
         Self { id, was_damaged: false, post: None, workers, bytes: 0, tails, shelf }
+    }
+
+    /// Takes these cells for the sound part of a damaged store. Under its old name they would pass for all of it.
+    pub fn note_damage(&mut self, new_id: StoreId) {
+        (self.id, self.was_damaged) = (new_id, true);
     }
 
     /// For a simulator: forgets what a process that starts from the disk would lack.

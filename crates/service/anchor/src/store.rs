@@ -40,7 +40,7 @@ impl Store {
     /// Reads a folder, which is made if there is none. What it returns is synced, even if the last process died before
     /// it could sync.
     ///
-    /// A damaged file is set aside, and its sound beginning is used. The anchor is then behind, and its nodes fill it.
+    /// A damaged file is set aside, and its sound beginning is used under a new name. The anchor is then behind, and its nodes fill it.
     pub fn open(folder: &Path) -> anyhow::Result<(Self, Cells)> {
         gridsum_os::files::create_folder(folder, 0o700)?;
         let lock = File::open(folder)?;
@@ -56,8 +56,9 @@ impl Store {
             }
             bytes => {
                 let bytes = bytes.with_context(|| format!("cannot read {}", path.display()))?;
-                let (cells, is_whole) = decode(&bytes)?.unwrap_or((blank, false));
+                let (mut cells, is_whole) = decode(&bytes)?.unwrap_or((blank, false));
                 if !is_whole {
+                    cells.note_damage(rand::random());
                     Draft::with(&folder.join(DAMAGED_FILE), 0o600, &bytes)?.replace()?;
                     tracing::error!(
                         "{} is damaged. The anchor goes on with what was sound, and its nodes will fill in the rest. \
@@ -222,8 +223,9 @@ mod tests {
         let cut = &states[3].1[..states[2].1.len() + 1];
         std::fs::write(folder.path().join(FILE), cut).unwrap();
         for _ in 0..2 {
-            let (store, cells) = Store::open(folder.path()).unwrap();
-            assert!(store.has_damaged_file());
+            let (store, mut cells) = Store::open(folder.path()).unwrap();
+            assert!(store.has_damaged_file() && cells.id != states[2].0.id);
+            (cells.id, cells.was_damaged) = (states[2].0.id, false);
             assert_eq!(cells, states[2].0);
         }
         assert_eq!(std::fs::read(folder.path().join(DAMAGED_FILE)).unwrap(), cut);

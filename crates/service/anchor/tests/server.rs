@@ -2,16 +2,17 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
-use gridsum_anchor::{Client, Item, Key, Owner, Refusal, Server, Stamp, Tcp, Topic};
+use gridsum_anchor::{Client, Edit, Item, Key, Owner, Place, Refusal, Server, Stamp, Tcp, Topic};
 use gridsum_protocol::Hash;
 use gridsum_protocol::keys::PublicKey;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::oneshot;
 
 const OWNER: Owner = Owner { deployment: Hash([1; 32]), operator: PublicKey([2; 32]), slice: 0 };
@@ -104,7 +105,7 @@ async fn a_damaged_anchor_says_so_until_its_operator_has_removed_the_file() {
 
     let (address, _stop) = start(folder.path(), ANY_PORT);
     let second = client(address, 7).write(CELL, first.stamp, vec![2], 0).await.unwrap();
-    assert!(second.was_behind && second.about.was_damaged);
+    assert!(second.was_behind && second.about.was_damaged && second.about.store != first.about.store);
     std::fs::remove_file(folder.path().join("cells.damaged")).unwrap();
     assert!(!client(address, 7).read(CELL).await.about.was_damaged);
 }
@@ -158,6 +159,67 @@ async fn a_dead_connection_does_not_hold_up_a_write_until_it_times_out() {
     node.write(CELL, Stamp::NONE, vec![1], 0).await.unwrap();
     let errors = node.metrics().into_iter().find(|it| it.name() == "gridsum_anchor_errors_total").unwrap();
     assert_eq!(errors.get_metric()[0].get_counter().get_value(), 0.0);
+}
+
+/// A link to the anchor on which all connections share 10 KB a second. Returns its address, and how much it has carried.
+fn thin_link(anchor: SocketAddr) -> (SocketAddr, Arc<AtomicUsize>) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(2_000).and_then(|()| socket.bind(ANY_PORT)).unwrap();
+    let (proxy, carried) = (socket.listen(64).unwrap(), Arc::new(AtomicUsize::new(0)));
+    let (ends, wire) =
+        ((proxy.local_addr().unwrap(), carried.clone()), Arc::new(tokio::sync::Mutex::new(())));
+    tokio::spawn(async move {
+        while let Ok((near, _)) = proxy.accept().await {
+            let (mut from_node, mut to_node) = near.into_split();
+            let (mut from_anchor, mut to_anchor) = TcpStream::connect(anchor).await.unwrap().into_split();
+            let (wire, carried, mut packet) = (wire.clone(), carried.clone(), [0; 1_000]);
+            tokio::spawn(async move { tokio::io::copy(&mut from_anchor, &mut to_node).await });
+            tokio::spawn(async move {
+                while let Ok(length @ 1..) = from_node.read(&mut packet).await {
+                    let _wire = wire.lock().await;
+                    tokio::time::sleep(Duration::from_micros(100 * length as u64)).await;
+                    carried.fetch_add(length, SeqCst);
+                    let _ = to_anchor.write_all(&packet[..length]).await;
+                }
+            });
+        }
+    });
+    ends
+}
+
+/// Does some work, unless the link carries so many bytes first.
+async fn within<T>(bytes: usize, carried: &AtomicUsize, work: impl Future<Output = T>) -> T {
+    let (limit, mut work) = (carried.load(SeqCst) + bytes, std::pin::pin!(work));
+    loop {
+        if let Ok(done) = tokio::time::timeout(Duration::from_millis(100), &mut work).await {
+            return done;
+        }
+        assert!(carried.load(SeqCst) < limit, "the link has carried {bytes} bytes meanwhile");
+    }
+}
+
+/// It takes longer than a try that stands still is given. A busy machine may cause one copy, which is allowed for.
+#[tokio::test]
+async fn a_long_write_arrives_over_a_thin_link() {
+    const BYTES: usize = 210_000;
+    let folder = tempfile::tempdir().unwrap();
+    let (address, _stop) = start(folder.path(), ANY_PORT);
+    let (address, carried) = thin_link(address);
+    let (node, pieces) = (client(address, 7), vec![(Place { track: 0, number: 0 }, vec![1; BYTES])]);
+    let write = node.write_with_tail(CELL, Stamp::NONE, vec![1], 0, Edit { floors: Vec::new(), pieces });
+    within(5 * BYTES / 2, &carried, write).await.unwrap();
+}
+
+#[tokio::test]
+async fn copies_for_the_shelf_arrive_over_a_thin_link() {
+    const BYTES: usize = 110_000;
+    let folder = tempfile::tempdir().unwrap();
+    let (address, _stop) = start(folder.path(), ANY_PORT);
+    let (address, carried) = thin_link(address);
+    let (node, bytes) = (client(address, 7), vec![1; BYTES]);
+    let copies =
+        async { tokio::join!(node.shelve(Item::List(1), &bytes), node.shelve(Item::Stubs(1), &bytes)) };
+    assert_eq!(within(5 * BYTES, &carried, copies).await, (true, true));
 }
 
 #[test]

@@ -91,6 +91,12 @@ impl Anchor {
                 let started = if with_memory { kept.started + lost_ms } else { now };
                 self.server = Server { started, lost_ms: kept.lost_ms + lost_ms, ..kept };
             }
+            AnchorFault::Damage { renames, .. } => {
+                let Some(kept) = self.kept.remove(&index) else { return };
+                self.server = Server { started: now, ..kept };
+                self.server.cells.restart();
+                self.server.cells.note_damage(if renames { rng.random() } else { FIRST_STORE });
+            }
             AnchorFault::Replace { is_copy } => {
                 self.take_snapshot(index);
                 self.server = if is_copy {

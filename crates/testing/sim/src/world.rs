@@ -81,7 +81,9 @@ impl World {
         hosts.iter().for_each(Host::adjust);
         for (index, fault) in plan.faults.iter().enumerate() {
             if let Effect::Kill(Loss::Since(since_ms) | Loss::Machine { since_ms, .. })
-            | Effect::Anchor(AnchorFault::Restore { since_ms, .. }) = fault.effect
+            | Effect::Anchor(
+                AnchorFault::Restore { since_ms, .. } | AnchorFault::Damage { since_ms, .. },
+            ) = fault.effect
             {
                 network.schedule(since_ms, Event::Snapshot(index));
             }

@@ -20,6 +20,13 @@ fn a_blackout_beside_faulty_operators_needs_nobody() {
     }
 }
 
+/// The power fails before any log has an entry.
+#[test]
+fn nor_does_one_at_the_close() {
+    let seeds = [1047, 1144, 1267];
+    assert_eq!(broken_in_seeds(|at| Plan::blackout_beside_faulty(seeds[at as usize])), [None; 3]);
+}
+
 #[test]
 #[ignore = "by hand: it plays fresh seeds, from the one in GRIDSUM_SEED on"]
 fn nor_do_many_more() {
@@ -35,6 +42,14 @@ fn a_restored_node_beside_boots_helps_to_no_second_total_if_its_anchor_is_sound_
     assert_eq!(broken_in_seeds(|seed| plan(seed, RestoredAnchor::Blank)), [None; 3]);
     let lacking = |seed| plan(seed, RestoredAnchor::Restored).with_anchors(Anchors::Declined);
     assert_eq!(broken_in_seeds(lacking), [None; 3]);
+}
+
+#[test]
+fn nor_does_one_whose_anchor_is_damaged() {
+    for anchor in [RestoredAnchor::Damaged, RestoredAnchor::DamagedAndOld] {
+        let plan = |seed| Plan::restore_beside_boots(seed, anchor, Unaware::Reboot);
+        assert_eq!(broken_in_seeds(plan), [None; 3], "{anchor:?}");
+    }
 }
 
 #[test]
@@ -70,7 +85,7 @@ fn a_reboot_of_the_early_nodes_ends_that_wait() {
     assert_eq!(run(&Plan::uneven_return(true), false).violation, None);
 }
 
-/// These strike before the recovery begins, while it fetches, and around its first write to the anchor.
+/// These strike before the recovery begins, while it fetches, and after it.
 #[test]
 fn a_recovery_is_taken_up_again_after_a_restart_at_any_moment() {
     let broken = |ms| Some((ms, run(&Plan::restart_in_a_recovery(ms), false).violation?));

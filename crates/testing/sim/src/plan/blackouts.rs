@@ -11,6 +11,10 @@ pub enum RestoredAnchor {
     Restarted,
     /// It restarts on an empty one.
     Blank,
+    /// It restarts on a file that has only its beginning left.
+    Damaged,
+    /// The same, with a version that keeps its store's name.
+    DamagedAndOld,
     /// It goes back with the node, which the manual forbids.
     Restored,
 }
@@ -36,6 +40,8 @@ impl Plan {
             }
         }
         let (everyone, schedule) = (draft.plan.everyone(), draft.plan.schedule);
+        // Without a first start, a record has no life, and a boot before its first line would pass for one.
+        draft.strike(everyone, Effect::Kill(Loss::Boot), Start::At(0), Some(100));
         let at_ms = draft.rng.random_range(schedule.close(0)..schedule.cutoff(0) + 3_000);
         if draft.rng.random() {
             let held = Effect::Withhold { to: everyone, kind: Cue::Vote };
@@ -84,6 +90,8 @@ impl Plan {
         let anchor = match anchor {
             RestoredAnchor::Restarted => AnchorFault::Kill,
             RestoredAnchor::Blank => AnchorFault::Wipe,
+            RestoredAnchor::Damaged => AnchorFault::Damage { since_ms, renames: true },
+            RestoredAnchor::DamagedAndOld => AnchorFault::Damage { since_ms, renames: false },
             RestoredAnchor::Restored => AnchorFault::Restore { since_ms, with_memory: false },
         };
         draft.strike(restored, Effect::Anchor(anchor), Start::At(restore_ms), Some(100));

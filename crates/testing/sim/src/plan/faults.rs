@@ -127,6 +127,8 @@ pub(crate) enum AnchorFault {
     Ahead { ms: u64 },
     /// Its machine goes back to this time.
     Restore { since_ms: u64, with_memory: bool },
+    /// It restarts, and finds its file damaged from this time on. An earlier version does not rename its store then.
+    Damage { since_ms: u64, renames: bool },
     /// Until the fault ends the host uses another: a copy that starts now, or a blank one that has long been up.
     Replace { is_copy: bool },
 }
@@ -173,6 +175,7 @@ impl Effect {
             Self::Anchor(AnchorFault::Slow { .. } | AnchorFault::Late { .. }) => "fault.slow_anchors",
             Self::Anchor(AnchorFault::Ahead { .. }) => "fault.skewed_anchors",
             Self::Anchor(AnchorFault::Restore { .. }) => "fault.restored_anchors",
+            Self::Anchor(AnchorFault::Damage { .. }) => "fault.damaged_anchors",
             Self::Anchor(AnchorFault::Replace { .. } | AnchorFault::Original) => "fault.replaced_anchors",
             Self::Busy { .. } => "fault.busy_readers",
             Self::FullDisk => "fault.full_disks",

@@ -274,7 +274,9 @@ impl<E: Runtime> Voucher<E> {
                 .filter(|it| it.run == run)
                 .and_then(|it| it.disputed.or(Some(it.whole).zip(it.peers_limit))),
         };
-        let has_kept = !is_broken && read.cell.version >= *version;
+        // An anchor of an earlier version keeps its store's name when it starts on a damaged file.
+        let is_newly_damaged = read.about.was_damaged && own.is_some_and(|it| it.run != run);
+        let has_kept = !is_broken && !is_newly_damaged && read.cell.version >= *version;
         let still_kept = own.filter(|_| has_kept).and_then(|it| it.kept_by(store));
         let kept = still_kept.or(Some(Kept { store, since: now }));
         let acquaintance =

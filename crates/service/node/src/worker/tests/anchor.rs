@@ -268,3 +268,36 @@ fn a_new_round_says_that_its_anchor_has_lost_data_only_if_it_has() {
     });
     assert_eq!(alerts, [0.0, 1.0]);
 }
+
+/// The second round has followed a cell that a late write of the dead process has since replaced.
+#[test]
+fn a_recovery_ends_only_once_the_anchor_has_taken_the_new_log() {
+    let is_still_due = [false, true].map(|is_overtaken| {
+        Runner::default().start(async |context| {
+            let ((seat, _, client), topic) = (anchored(), Topic::Interval(5));
+            let cell_of = |entries| wire::encode_versioned(&disk_of(entries).cell());
+            let read = client.write(topic, Stamp::NONE, cell_of(8), 0).await.unwrap().stamp;
+            if is_overtaken {
+                client.write(topic, read, cell_of(9), 0).await.unwrap();
+            }
+            let key = TailKey::new(&seat, 5);
+            let parts = parts(seat.into(), Arc::new(NoLinks));
+            let (worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
+            let (services, gate) = (worker.services.clone(), Gate::new(Operator(1), disk_of(3)));
+            services.participation.disown_log(5).await.unwrap();
+            let ((starts, store), (followed, has_followed)) =
+                (Default::default(), tokio::sync::oneshot::channel());
+            let cell =
+                CellWriter { services, client, interval: 5, gate, key, starts, store, has_history: false };
+            let _writer = commonware_runtime::Spawner::spawn(context.child("cell"), move |context| {
+                cell.run(context, Ground::Followed(read, has_followed))
+            });
+            followed.send(()).unwrap();
+            context.sleep(Duration::from_secs(1)).await;
+            let record = &worker.services.participation;
+            assert!(is_overtaken || record.entries_needed(5) == 3);
+            record.has_disowned_log(5)
+        })
+    });
+    assert_eq!(is_still_due, [false, true]);
+}
