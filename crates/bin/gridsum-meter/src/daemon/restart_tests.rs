@@ -144,3 +144,22 @@ fn the_first_telegram_after_a_restart_ends_an_interval_if_it_follows_the_last_be
         assert_eq!(run(&[(930, first_wh), (960, 2230), (990, 2260)]), reading);
     }
 }
+
+#[test]
+fn a_power_failure_is_noticed_though_its_count_was_away_at_a_start() {
+    let site = Site::new();
+    let (schedule, start_ms) = (site.committee.schedule(), site.committee.schedule().start(1));
+    let home = Home::open(site.folder.path(), site.committee.clone(), |_| {}).unwrap();
+    let sample = |at_ms, import_wh| {
+        let sample = gridsum_meter::Sample { at_ms, uptime_ms: at_ms, import_wh, export_wh: 0, device: 1 };
+        home.with(|meter| meter.sample(at_ms, sample)).unwrap()
+    };
+    sample(start_ms, 1001);
+    for count in [Some(5), None, Some(6)] {
+        crate::daemon::power_failures::note(&home, [count, Some(1)], start_ms).unwrap();
+    }
+    assert_eq!(
+        sample(schedule.close(1), 1012),
+        [gridsum_meter::Entry::Lost(gridsum_meter::Loss::SwitchedOff)]
+    );
+}
