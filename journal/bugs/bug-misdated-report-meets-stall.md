@@ -27,6 +27,11 @@ A reading that was sent and then withdrawn is still sent signed, since its recei
 After a boot the floor is whatever was replayed. Within one boot, withheld times let it fall behind by a 32nd of the uptime. Only a nonce bounds either.
 
 **Tried.** [With fresh times at every cutoff](../../experiments/meter-attempts.patch) the expected failure passes, and five of 88 other tests of dating and thin links fail. A mesh of 200 meters on 15 kbit/s loses a reading. A meter that reaches only two operators is not counted, which spreads [long-cutoff-needs-three](bug-long-cutoff-needs-three.md) to every committee. The other three count requests, or have stand-ins that answer no nonce.
+
+**Tried again,** [with a nonce only after a boot or a long silence](../../experiments/meter-second-attempts.patch). A report cannot exist before its reading, so each `saved` receipt and each note of custody renews the ceiling for nothing. The expected failure passes, and a running meter asks no more than before. But 15 other tests of the core fail, some only because their stand-ins answer no nonce.
+The boot is the dear part. A backhaul that returns with the power loses 189 of 1,000 readings where it loses none, and a full cell that starts together 312 where it may lose 5. Plain power cuts would so cost more than the attack, which takes the clock, the network, a liar and a stall. It was not kept.
+A meter cannot ask only before a late report, since a held clock and replayed times look just like a short outage.
+
 Operators that listed no late report would need three witnesses for each, and liars could then drop more than today. That was not built.
 
 **Test.** `later_energy_is_not_signed_after_the_cutoff_either` and `operators_whose_clocks_were_ahead_at_a_meters_boot_cost_it_no_reading`. The first used to count any report that left, and now counts those whose signature verifies. The review checked that. `nor_after_a_boot_at_which_old_times_are_replayed` is expected to fail.

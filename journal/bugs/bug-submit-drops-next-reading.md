@@ -6,7 +6,7 @@
 
 **Cause.** A retry and the next reading can be the same command to the letter.
 
-**Tried.** Nothing more was built. [Each other rule](../retries-of-submit.md) counts a retry twice, or shows whether two readings are equal.
+**Tried.** [A command with another value is sent as a new reading](../../experiments/meter-second-attempts.patch). After 0 Wh and a dropped answer, 1 and 30 Wh were then sent, and 0 Wh was not. So the public list showed the empty home, and the command said `saved` of a reading that was never sent. It was not kept. [Each other rule](../retries-of-submit.md) counts a retry twice.
 
 **No whole fix is possible.** Two scripts run `submit --wh 1000`, get exit code 3, and run it again after the next close. One means a retry, and the other a new reading. Their folders, clocks and commands are the same, so one is counted twice or the other loses its reading.
 To send only another value as new would spare most such readings. But the public list would then tell whoever dropped one answer whether two readings are equal, which for an empty home is 0.

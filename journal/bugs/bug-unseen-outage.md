@@ -38,3 +38,12 @@ The other half of that review's fix was: a script can now write `outage`, which 
 Both are read after the energy. An outage is told before and after the next samples, since those may have been withheld from before a boundary. `a_power_failure_or_an_outage_sensor_interrupts_the_samples` tests this against a stand-in; no real integration was run.
 
 **What is left** is a source that has no such word, and a breaker that the meter does not count as a failure. The expected failure is that case.
+
+**Tried again: such sources give no cover.** [The patch](../../experiments/meter-second-attempts.patch) has both halves. A meter that treats a source with no word of outages as switched off gives 0 of 8 readings, from each of five kinds of source. So it would have to be counted and marked, like a disowned one. The real rule then refuses these districts, of 400:
+
+| meters in each | share that cannot tell: 10% | 20% | 50% | 80% |
+|--:|--:|--:|--:|--:|
+| 60 | 0 | 400 | 400 | 400 |
+| 100 or 5,000 | 0 | 0 | 0 | 400 |
+
+Nothing tells a script that would write `outage` from one that would not, and firmware that never calls `gridsum_interrupt` is alike. So every fleet of those would lose all its totals. It was not kept. Operators who know their meters can have their registers disown them, with the same effect.
