@@ -180,6 +180,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
 - [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
 - [stall-fills-tails](bug-stall-fills-tails.md): after a stall the anchor kept no tail of the live rounds.
+- [stuck-interval-blocks-recovery](bug-stuck-interval-blocks-recovery.md): behind a stuck interval, a lost log was never recovered.
 - [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
 - [thin-anchor-link](bug-thin-anchor-link.md): a thin link to the anchor jammed.
 - [three-restarts-stop-totals](bug-three-restarts-stop-totals.md): three sites that restarted in their first boot stopped all totals.

@@ -321,6 +321,15 @@ fn a_lost_log_that_holds_up_later_intervals_is_recovered_if_the_anchor_has_staye
 }
 
 #[test]
+fn so_is_one_behind_an_interval_that_is_stuck() {
+    let summary = campaign_of(Plan::wiped_behind_a_stuck_interval, 0..3, 5);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    for path in ["anchor.recoveries", "epochs.abstentions"] {
+        assert!(summary.counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
+    }
+}
+
+#[test]
 fn a_node_that_crashes_while_it_recovers_a_lost_log_contradicts_nothing() {
     let summary = campaign_of(Plan::told_to_recover, 0..24, 5);
     let refused = campaign_of(|seed| Plan::told_to_recover(seed).with_anchors(Anchors::Forgetful), 0..6, 5);

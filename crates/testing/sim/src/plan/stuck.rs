@@ -36,6 +36,28 @@ impl Plan {
         draft.plan
     }
 
+    /// `f` operators are gone for good. One more loses its data and its anchor's in the vote of interval 0, which is then stuck. Another
+    /// loses only its data, amid interval 3. Nobody helps, and the totals are owed from there on.
+    pub fn wiped_behind_a_stuck_interval(seed: u64) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.first_owed, draft.plan.intervals) =
+            (Anchors::Kept, 3, NOTICE_INTERVALS + 5);
+        draft.add_every_meter(3);
+        let gone = draft.cast_all(Role::Unreliable);
+        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
+        let (first, others) = draft.split_honest(1);
+        let (second, schedule) =
+            (others.iter().take(draft.plan.workers.into()).collect(), draft.plan.schedule);
+        let (loss_ms, to) = (schedule.cutoff(0) + 3_000, draft.plan.everyone());
+        for kind in [Cue::Vote, Cue::Certificate] {
+            draft.strike(first, Effect::Withhold { to, kind }, Start::At(0), Some(loss_ms + 100));
+        }
+        draft.strike(first, Effect::Kill(Loss::Everything), Start::At(loss_ms), Some(200));
+        draft.strike(first, Effect::Anchor(AnchorFault::Wipe), Start::At(loss_ms), Some(0));
+        draft.strike(second, Effect::Kill(Loss::Everything), Start::At(schedule.cutoff(3) - 100), Some(200));
+        draft.plan
+    }
+
     /// One operator loses its disk with batches that no peer has: its own, and perhaps the last of the `f` that then go for
     /// good. It is told to recover.
     pub fn wiped_before_sending(seed: u64) -> Self {

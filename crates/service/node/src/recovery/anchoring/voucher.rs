@@ -163,17 +163,19 @@ impl<E: Runtime> Voucher<E> {
         }
     }
 
-    /// Starts to recover an interval that holds up later ones.
+    /// Starts to recover each interval that is a notice old, or holds up later ones.
     ///
     /// Without a vote it waits so long because its lane will end without the reports that it has lost, and liars could use that
     /// lane to leave out a reading that two slow honest peers hold.
     async fn recover_if_holding_up(&self) {
-        let Some(interval) = self.withheld.borrow().holding_up else { return };
-        if let Err(why) = follow(&self.services, &self.membership, interval, true).await {
-            tracing::warn!(
-                interval,
-                "it holds up later intervals, and only `gridsum rejoin --accept-risk` can end that: {why}"
-            );
+        let holding_up = self.withheld.borrow().holding_up.clone();
+        for interval in holding_up {
+            if let Err(why) = follow(&self.services, &self.membership, interval, true).await {
+                tracing::warn!(
+                    interval,
+                    "it holds up later intervals, and only `gridsum rejoin --accept-risk` can end that: {why}"
+                );
+            }
         }
     }
 

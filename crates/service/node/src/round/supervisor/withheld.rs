@@ -25,8 +25,8 @@ pub(crate) struct Withheld {
     pub settled: Interval,
     /// The intervals that the worker sits out, and that its operator could make it rejoin.
     pub sitting_out: Vec<Interval>,
-    /// The first of those, if it is sat out for a lost log, and is a notice old or keeps later ones from having rounds.
-    pub holding_up: Option<Interval>,
+    /// Those of them that are sat out for a lost log, and are a notice old or keep later ones from having rounds.
+    pub holding_up: Vec<Interval>,
     /// Those of them that the anchor has a part in.
     pub lapses: BTreeMap<Interval, Lapse>,
     /// The intervals, published or not, of which the record shows that the data folder has lost the log, or some of it. That
@@ -118,9 +118,10 @@ impl<E: Runtime> RoundSupervisor<E> {
         let Moment { now, time_of_day, end, ref configuration, .. } = *moment;
         let is_over = |interval| self.is_over(interval, moment);
         let notice = configuration.horizon() - configuration.foreseen;
-        let is_long_overdue = end > horizon.min(configuration.settled.saturating_add(notice));
-        withheld.holding_up =
-            Some(configuration.settled).filter(|it| is_long_overdue && withheld.sitting_out.contains(it));
+        // An older one may be stuck for good, so each has its own notice.
+        let holds_up =
+            |it: &Interval| end > it.saturating_add(notice) || *it == configuration.settled && end > horizon;
+        withheld.holding_up = withheld.absent.iter().copied().filter(holds_up).collect();
         let is_following =
             |interval: &&Interval| services.anchor.lapse(**interval).is_some() && !is_over(**interval);
         withheld.sitting_out.extend(self.open.keys().filter(is_following));
