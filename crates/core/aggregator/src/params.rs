@@ -84,14 +84,22 @@ pub(crate) const GRACES_TO_SETTLE: u64 = 3;
 /// were sent to everyone at once, so this need only allow for queues.
 pub(crate) const GRACE_MOMENTS: u64 = 3;
 /// How long after the cutoff a peer that lags is waited for, or twice as long as this operator's own checks took if that
-/// is more. It covers a peer that is two seconds away. Liars can add it to every close, so it holds only while all
-/// lanes that have settled did so promptly.
+/// is more. It covers a peer that is two seconds away. Liars can add it to every close.
 pub(crate) const LAG_MS: u64 = 9_000;
 /// How long after the cutoff any such wait ends. Three views of 8 s still fit before the deadline, and an operator that
 /// comes back later than this waits for no lag.
 pub(crate) const LAG_MS_MAX: u64 = 20_000;
 /// It is also at most one part in this many of an interval. Where those are short, totals are due and changes lapse sooner.
 pub(crate) const LAG_PARTS: u64 = 3;
+/// Liars can make a far operator fetch for long after the seals. So the wait ends earlier than [`LAG_MS_MAX`] by this many of that
+/// operator's round trips. That leaves [`LAG_MS`] at a second's distance, and nothing at two. journal/seal-wait.md has the trials.
+pub(crate) const ROUND_TRIPS_TO_CLOSE: u64 = 5;
+/// The wait goes on beyond [`LAG_MS`] for this long after each report that is newly certified.
+pub(crate) const YIELD_MS: u64 = 3_000;
+/// It does so for at most one part in this many of an interval, since totals of short intervals are wanted within seconds.
+pub(crate) const YIELD_PARTS: u64 = 15;
+/// Nor does it beyond this long after the close. Totals are due 120 s after it, and beside liars the rest can take 40 s.
+pub(crate) const YIELD_UNTIL_MS: u64 = 80_000;
 /// A peer is taken to be alive for the time of this many statuses after its last.
 pub(crate) const ALIVE_STATUSES: u64 = 10;
 /// A seal waits for a silent peer for the time of this many. That spans a round trip of 2 s, which TCP can take between two

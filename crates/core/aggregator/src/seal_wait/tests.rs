@@ -9,12 +9,20 @@ struct Rig {
     lanes: Lanes,
     table: Table,
     cx: Context,
+    /// Those of operators 5 and 7.
+    round_trips_ms: [u64; 2],
 }
 
 impl Rig {
     fn new() -> Self {
         let cx = context();
-        Self { wait: SealWait::new(900_000), lanes: Lanes::new(&cx), table: Table::new(METERS), cx }
+        Self {
+            wait: SealWait::new(900_000, CUTOFF),
+            lanes: Lanes::new(&cx),
+            table: Table::new(METERS),
+            cx,
+            round_trips_ms: [0; 2],
+        }
     }
 
     fn follow(&mut self, authors: impl IntoIterator<Item = u8>, body: Body) {
@@ -34,8 +42,17 @@ impl Rig {
         self.lanes.settle(&self.table);
         self.wait.observe(&self.lanes, &self.cx);
         let (now, done_at) = (self.cx.now(), done_ms.map(|ms| Uptime(CUTOFF + ms)));
-        let words = [Word { from: Operator(7), heard_at: now, done_at, heads: &[] }];
-        Some(self.wait.deadline(words.into_iter(), &self.lanes, &self.cx)?.max(now) - now)
+        let word = |from, done_at, round_trip_ms| Word {
+            from: Operator(from),
+            heard_at: now,
+            done_at,
+            heads: &[],
+            round_trip_ms,
+        };
+        let [fifth_ms, seventh_ms] = self.round_trips_ms;
+        let fifth = self.lanes.lane(Operator(5)).is_settled().then(|| word(5, Some(now), fifth_ms));
+        let words = fifth.into_iter().chain([word(7, done_at, seventh_ms)]);
+        Some(self.wait.deadline(words, &self.lanes, &self.cx)?.max(now) - now)
     }
 }
 
@@ -90,7 +107,7 @@ fn the_seal_waits_longer_for_a_lane_that_has_ended_and_not_settled() {
 
 /// How long after the cutoff the seal comes, if operator 7 says for ever that it is checking and so many have sealed.
 fn wait_for_a_dawdler(interval_ms: u64, sealed: u8) -> Option<u64> {
-    let mut rig = Rig { wait: SealWait::new(interval_ms), ..Rig::new() };
+    let mut rig = Rig { wait: SealWait::new(interval_ms, CUTOFF), ..Rig::new() };
     rig.follow(1..=6, Body::End);
     rig.follow(2..2 + sealed, Body::Seal(vec![Head::default(); 7]));
     (0..60_000).step_by(50).find(|&since_ms| rig.left_ms(since_ms, None) == Some(0))
@@ -102,18 +119,49 @@ fn no_lag_is_waited_for_once_three_have_sealed_or_beyond_a_third_of_an_interval(
     assert_eq!(waits, [9_000, 750, 4_000].map(Some));
 }
 
-/// Operator 5 may be far away. It is the fifth to settle if 6 is silent, and otherwise the sixth.
+/// Operator 5 is the fifth to settle if 6 is silent, and otherwise the sixth. It may be late because it is busy, or far away.
 #[test]
-fn a_dawdler_is_not_waited_for_once_another_lane_has_settled_late() {
-    for (is_sixth_prompt, late_ms, due_ms) in
-        [(false, 700, 9_000), (false, 1_500, 2_250), (true, 700, 9_000), (true, 1_500, 1_500)]
-    {
-        let mut rig = Rig::new();
+fn a_dawdler_is_waited_for_less_the_farther_away_the_author_of_a_settled_lane_is() {
+    for (is_sixth_prompt, late_ms, round_trip_ms, due_ms) in [
+        (false, 700, 1_400, 9_000),
+        (false, 1_500, 100, 9_000),
+        (false, 1_500, 3_000, 5_000),
+        (false, 1_500, 4_000, 2_250),
+        (true, 700, 1_400, 9_000),
+        (true, 1_500, 100, 9_000),
+        (true, 1_500, 4_000, 1_500),
+    ] {
+        let mut rig = Rig { round_trips_ms: [round_trip_ms, 4_000], ..Rig::new() };
         rig.follow((1..=4).chain(is_sixth_prompt.then_some(6)), Body::End);
         let sealed_ms = (0..60_000).step_by(50).find(|&since_ms| {
             rig.follow((since_ms == late_ms).then_some(5), Body::End);
             rig.left_ms(since_ms, None) == Some(0)
         });
-        assert_eq!(sealed_ms, Some(due_ms), "{is_sixth_prompt}, {late_ms} ms");
+        assert_eq!(sealed_ms, Some(due_ms), "{is_sixth_prompt}, {late_ms} ms, {round_trip_ms} ms");
+    }
+}
+
+/// Operator 7 hands over a report each second for so long, and never says that it is done.
+#[test]
+fn reports_that_are_handed_over_put_the_limit_off_only_into_time_that_the_deadline_leaves() {
+    for (interval_ms, cutoff_ms, round_trips_ms, for_ms, due_ms) in [
+        (900_000, 60_000, [0, 0], 3_000, 9_000),
+        (900_000, 60_000, [0, 0], 11_000, 14_000),
+        (900_000, 60_000, [0, 0], 60_000, 20_000),
+        (300_000, 60_000, [1_000, 0], 60_000, 15_000),
+        (900_000, 60_000, [0, 1_000], 60_000, 15_000),
+        (900_000, 60_000, [0, 4_000], 60_000, 9_000),
+        (900_000, 110_000, [0, 0], 60_000, 9_000),
+        (60_000, 20_000, [0, 0], 60_000, 9_000),
+    ] {
+        let mut rig = Rig { wait: SealWait::new(interval_ms, cutoff_ms), round_trips_ms, ..Rig::new() };
+        rig.follow(1..=6, Body::End);
+        let sealed_ms = (0..60_000).step_by(50).find(|&since_ms| {
+            if since_ms % 1_000 == 0 && since_ms <= for_ms {
+                rig.follow(1..=7, passes(&[entry((since_ms / 1_000) as u32, 1)]));
+            }
+            rig.left_ms(since_ms, None) == Some(0)
+        });
+        assert_eq!(sealed_ms, Some(due_ms), "{interval_ms}, {cutoff_ms}, {round_trips_ms:?}, {for_ms}");
     }
 }

@@ -372,6 +372,42 @@ fn a_peer_that_says_for_ever_that_it_is_checking_is_waited_for_until_a_fixed_tim
     }
 }
 
+/// Busy cores or full links make several operators lag, each by its own time. A liar can play the sixth.
+#[test]
+fn a_holder_is_waited_for_though_another_operator_has_lagged_too() {
+    for (sixth_ms, holder_ms) in [(1_500, 3_900), (5_000, 8_500)] {
+        let mut bench = Bench::new(&[60]);
+        bench.send_own_numbers(0..58);
+        bench.run_until(CUTOFF_MS - 1_000);
+        (bench.node(6).is_busy, bench.node(7).is_busy) = (true, true);
+        bench.send_own_numbers(58..59);
+        bench.send(&[bench.report(59, 59)], &[7]);
+        for (operator, lag_ms) in [(6, sixth_ms), (7, holder_ms)] {
+            bench.run_until(CUTOFF_MS + lag_ms);
+            bench.node(operator).is_busy = false;
+        }
+        bench.run_until(CUTOFF_MS + holder_ms + 1_000);
+        assert_eq!(bench.node(1).totals.as_ref().expect("it is done").statements[0].counted, 60);
+    }
+}
+
+/// It alone has six jobs' worth, and must check each and read it for each peer.
+#[test]
+fn a_holder_is_waited_for_beyond_nine_seconds_while_that_brings_readings() {
+    const LONE: usize = 6 * 512;
+    let mut bench = Bench::new(&[50 + LONE]);
+    bench.send_own_numbers(0..50);
+    bench.run_until(CUTOFF_MS - 20);
+    bench.node(7).job_ms = 200;
+    bench.send(&Vec::from_iter((50..50 + LONE).map(|meter| bench.report(meter, 1))), &[7]);
+    while bench.node(1).totals.is_none() {
+        bench.run_until(bench.now + 500);
+    }
+    let took_ms = bench.now - CUTOFF_MS;
+    assert_eq!(bench.finish().statements[0].counted, 50 + LONE as u64);
+    assert!(took_ms > 12_000, "the holder was not slow enough");
+}
+
 /// The holder is five full jobs behind. While its peers wait, its cores get to just six jobs, of any kind.
 #[test]
 fn a_holder_that_is_too_slow_to_be_waited_for_checks_first_what_only_it_has() {
@@ -521,8 +557,11 @@ fn until_five_lanes_have_ended_a_lagging_operator_checks_no_proof_sooner() {
     assert_eq!([proofs_in_first_job(&[5, 6, 7]), proofs_in_first_job(&[6, 7])], [0, 1]);
 }
 
-/// Pins a limit: journal/bugs/bug-stalled-lone-holder.md.
+/// Until it hands something over, it looks just like a liar that says for ever that it is checking.
 #[test]
-fn a_report_that_reached_only_an_operator_that_lags_by_half_a_minute_is_left_out() {
-    assert_eq!(close_with_lags(0, 30_000).1, 59);
+#[should_panic(expected = "known issue: stalled-lone-holder")]
+fn a_report_that_reached_only_an_operator_that_lags_by_half_a_minute_counts() {
+    let counted = close_with_lags(0, 30_000).1;
+    assert!(counted >= 59);
+    assert_eq!(counted, 60, "known issue: stalled-lone-holder");
 }
