@@ -927,3 +927,8 @@ Their machine had text in place of certificates, and its folder for backups was 
 | `a_low_and_wavering_load_is_sampled_every_second_with_no_clock` | Deleted with the signs of life that it tested. |
 | `a_power_failure_or_an_outage_sensor_interrupts_the_samples` | An unusable sensor now interrupts before the complaint, and an `unknown` count is 0. It gained two cases. |
 | the lab's later ceremonies | `for-meters.toml` had to be the last committee's, which was the bug. It may be one further back, and a test of the ceremony says when. |
+
+## The wait before a seal
+
+`a_dawdler_is_not_waited_for_once_another_lane_has_settled_late` pinned [the bug itself](bugs/bug-late-lane-ends-the-wait.md): that a lane which is merely late ends the wait. `a_dawdler_is_waited_for_less_the_farther_away_the_author_of_a_settled_lane_is` has its four cases with the same times, where the late lane's author is far, and three more.
+The trials of the deadline that the old rule was made for are unchanged, and `nor_do_they_beside_one_that_is_two_seconds_away` is a harder one. `a_report_that_reached_only_an_operator_that_lags_by_half_a_minute_is_left_out` pinned a loss, and is now an expected failure.

@@ -1,6 +1,6 @@
 # The wait before a seal: the holder says when it is done
 
-**Current.** [The protocol](../docs/protocol.md#the-wait-before-a-seal) has the rule, and `seal_wait.rs` is all of its code.
+**Current.** [The protocol](../docs/protocol.md#the-wait-before-a-seal) has the rule, and `seal_wait.rs` is all of its code but for the round trips.
 
 **Problem.** With no liar, a reading that reached one faultless node must count. So a seal waits for lanes beyond the five that it needs. Four fixes had each taught the *waiter* one more way to guess
 that a peer needed time: [a longer grace](bugs/bug-lone-holder-dropped.md), [five times its lag](bugs/bug-slow-lone-holder.md), [an end that is held up](bugs/bug-held-up-lane-sealed-out.md)
@@ -43,6 +43,39 @@ Each figure is one interval. The old programs are release builds and the new one
 | `flood`, the same | 10.84 | 0.48 |
 
 The old program's later intervals beside `probe` and `flood` took 0.3 s. Which of its guesses held the first was not traced.
+
+## Using the time that the deadline leaves
+
+**Problem.** Peers [sealed a holder out at 3.7 s](bugs/bug-late-lane-ends-the-wait.md), of the 60 that they have. But every second of the wait is one that a liar can add to its slowest attack.
+So we measured that. These are seconds from the cutoff to the totals, in the simulator of load with two million meters, one run each. Two liars say for ever that they are checking, and play the slower of `graft` and `haul`.
+
+| a needed honest operator | the old rule | always 9 s | always 20 s |
+|---|--:|--:|--:|
+| is near, with syncs of 0.7 s | 33 | 33 | 44 |
+| is 0.5 s away | 28 | 28 | 39 |
+| 0.5 s, with such syncs | 38 | 44 | 55 |
+| the same, and a tenth of the meters send to it alone | 39 | 45 | 56 |
+| 0.75 s, with such syncs | 48 | 54 | **65** |
+| 1 s, with such syncs | 51 | 58 | **68** |
+| 1.5 s | 51 | 57 | **68** |
+| 2 s | 56 | **65** | **73** |
+
+So the room is about **20 s less five of the farthest operator's round trips,** syncs included. The round trip is the least in the interval, from a batch to the status that has it. Load does not raise that, as it did the lateness of a lane.
+
+1. A peer's word gets 9 s, within the room that the authors of the settled lanes leave. The holder's own distance does not count, or a far one would never be waited for.
+2. After that the wait goes on until 3 s after the last report that became certified, within the room that all living peers leave. Honest operators see the same certificates, so they stop together.
+3. That extension ends by a fifteenth of an interval, and by 80 s after the close. So intervals of a minute get none, and nor do meshes.
+
+| option | why not |
+|---|---|
+| Always 9 s. | It was the first design, since the attacks had become cheaper. The last row is late. |
+| Keep the test of lateness for the extension. | An internal review showed that load sets it off, just when lone holders are common. |
+| 4 s after each report. | A holder that hands one over at 6 s and then stalls would hold the totals past 10 s, which a test forbids. |
+| 20 s for the word alone. | A liar would add that to every close, for nothing. |
+| Extend only for many reports. | Liars that are relays hold thousands of dying meters' reports, so no number tells them from a slow holder. |
+
+A liar can seem far, and so shorten the wait, as it could by being late. Beside a liar a reading is owed a place only if three honest operators have it.
+A liar that drips reports can make a close take 20 s, as hacked meters already could by sending late. The target of 10 s for 34,000 districts was beyond a dawdler and one lying leader before, and still is.
 
 ## What is left
 

@@ -23,9 +23,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 - [farther-haul](bug-farther-haul.md): liars can still make a far operator fetch too much.
 - [slow-after-catching-up](bug-slow-after-catching-up.md): beside two liars, the decision takes over 10 s from an operator's catching up.
-
-### Limits
-
 - [stalled-lone-holder](bug-stalled-lone-holder.md): a reading that only a stalled operator holds is left out.
 
 ### Fixed
@@ -48,6 +45,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
 - [ids-asked-twice](bug-ids-asked-twice.md): a node that was behind asked several peers for the same ids.
 - [late-ids-miss-the-seal](bug-late-ids-miss-the-seal.md): a dozen readings that only a far operator held were left out.
+- [late-lane-ends-the-wait](bug-late-lane-ends-the-wait.md): one operator's lag ended the wait for another's readings.
 - [liar-fills-a-rounds-queue](bug-liar-fills-a-rounds-queue.md): a liar's messages could take gigabytes while a round was held up.
 - [liars-pass-hides-lone-report](bug-liars-pass-hides-lone-report.md): one liar could make a slow holder check its lone report last.
 - [logs-synced-at-low-priority](bug-logs-synced-at-low-priority.md): the threads that sync a round's log could have niceness 15.

@@ -17,6 +17,8 @@
 While that lane is unsettled, silent liars could have had it waited for anyway. The wait of twice one's own lag stays.
 A shorter wait for all would have had to be under 3 s, and so would have lost the far holder.
 
+That test of lateness [has since given way](bug-late-lane-ends-the-wait.md) to a measure of distance.
+
 **Test.** `liars_that_say_that_they_are_checking_make_no_total_late_beside_a_far_operator_with_a_slow_disk` is the first row, which was run with and without the fix. `a_dawdler_is_not_waited_for_once_another_lane_has_settled_late` has the rule.
 Just inside the 0.75 s, at 0.65 s away and behind a link of 300 Mbit/s, `haul` with the lie takes 54 s.
 
