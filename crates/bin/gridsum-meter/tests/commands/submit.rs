@@ -525,6 +525,20 @@ fn a_saved_reading_is_still_called_saved_after_two_handovers() {
 }
 
 #[test]
+fn and_one_that_had_no_answer_then_still_gets_it() {
+    let mut world = World::new();
+    for interval in [10, 30] {
+        world.hand_over(interval);
+    }
+    let site = Site::new(world);
+    site.run(0, "request --interval 5 --wh 420 --out request");
+    site.leave_handovers(&[1, 2]);
+    site.carry(0, 62);
+    site.carry(0, 63);
+    site.run(0, &format!("submit --gateway {} --no-direct --timeout 30 --interval 5 --wh 420", site.gateway));
+}
+
+#[test]
 fn a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor() {
     let mut world = World::new();
     world.hand_over(10);

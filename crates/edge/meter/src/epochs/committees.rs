@@ -27,6 +27,9 @@ pub(crate) struct Epochs {
     first_answered: Interval,
     /// Whether the previous committee comes before the trusted one.
     is_predecessor: bool,
+    /// The readings that still lack an answer from a committee which has made room, each with that committee.
+    #[cfg(feature = "std")]
+    pub stragglers: Vec<(Interval, Shared<Committee>)>,
 }
 
 impl Epochs {
@@ -70,6 +73,8 @@ impl Epochs {
             #[cfg(feature = "early-committee")]
             first_answered: Interval::MAX,
             is_predecessor: false,
+            #[cfg(feature = "std")]
+            stragglers: Vec::new(),
         }
     }
 
@@ -96,6 +101,10 @@ impl Epochs {
     }
 
     pub fn at(&self, interval: Interval) -> &Shared<Committee> {
+        #[cfg(feature = "std")]
+        if let Some((_, committee)) = self.stragglers.iter().find(|it| it.0 == interval) {
+            return committee;
+        }
         // The keys of the trusted committee's predecessor may be retired, so they get no more than one notice.
         let is_within_notice = self.from.saturating_sub(interval) <= self.newest.terms().notice_intervals;
         match interval < self.from && (is_within_notice || !(LOOKS_BACK && self.is_predecessor)) {

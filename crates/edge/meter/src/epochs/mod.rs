@@ -70,6 +70,8 @@ impl<S: Storage> Meter<S> {
     ///
     /// Retired keys can sign one too, so the caller must have it from `f + 1` operators, or from a source that it trusts.
     pub fn adopt(&mut self, handover: Handover) -> Result<(), Error> {
+        #[cfg(feature = "std")]
+        self.keep_stragglers();
         let (epoch, stored) = (self.epoch(), self.epochs.adopt(&mut self.store, handover));
         if self.epoch() != epoch {
             self.retire_times();
@@ -82,6 +84,13 @@ impl<S: Storage> Meter<S> {
         // Any change enters the new epoch in the outbox. If this one fails, the next will.
         let _ = self.change(0, &mut |_, _| Ok(()));
         Ok(())
+    }
+
+    /// Notes which readings still need an earlier committee than the newest, since that may be about to make room.
+    #[cfg(feature = "std")]
+    pub(crate) fn keep_stragglers(&mut self) {
+        let committees = self.outbox.unanswered().map(|it| (it, self.committee_at(it).clone()));
+        self.epochs.stragglers = committees.filter(|(_, it)| it.terms().epoch < self.epoch()).collect();
     }
 
     /// Whether the committee that the meter was told to trust may have yet to take over, for all that it knows.

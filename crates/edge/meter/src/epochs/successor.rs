@@ -25,6 +25,8 @@ impl<S: Storage> Meter<S> {
     /// Verifies the announcement of the next epoch, and keeps it. It must be as well witnessed as [a handover](Self::adopt).
     pub fn announce(&mut self, announcement: Handover) -> Result<(), Error> {
         self.successor = Successor::default();
+        #[cfg(feature = "std")]
+        self.keep_stragglers();
         self.epochs.announce(&mut self.store, announcement)
     }
 

@@ -382,6 +382,12 @@ impl Outbox {
         self.readings.iter().filter(|it| it.is_waiting()).map(|it| it.interval)
     }
 
+    /// The same with those that have been withdrawn, which get an answer too.
+    #[cfg(feature = "std")]
+    pub fn unanswered(&self) -> impl Iterator<Item = Interval> {
+        self.readings.iter().filter(|it| it.is_waiting() || it.is_withdrawn()).map(|it| it.interval)
+    }
+
     fn fit_spent(&mut self) {
         let last = self.readings.iter().rfind(|it| !it.is_undated());
         self.spent.fit(self.settled, last.map_or(0, |it| it.interval));
