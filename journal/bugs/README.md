@@ -572,6 +572,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [announced-file-loses-readings](bug-announced-file-loses-readings.md): firmware that is given a ceremony's new committee file too soon loses its readings.
+- [announcement-drops-answer](bug-announcement-drops-answer.md): in firmware, a reading never gets its answer once the next committee but one is announced.
 - [last-meter-misses-handover](bug-last-meter-misses-handover.md): on a thin cell, the last meter can follow a handover one interval late.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md): one newcomer can keep its handover waiting.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md): six operators cannot renew the keys without the seventh.
