@@ -26,6 +26,8 @@
 |---|---|
 | `backup` | [Fixed](backups.md#when-an-older-backup-goes). Any failure now withdraws the node's note too. |
 | `roster approve`, `roster review` | [Fixed](bugs/bug-stolen-key-runbook.md). |
+| `node --check` | [Fixed](bugs/bug-check-urges-early-card.md). |
+| The example head-end's SET | [Fixed](bugs/bug-one-meter-stops-head-end.md). |
 | `token` | [Fixed](bugs/bug-token-of-the-same-name.md). |
 | A register that parses | [Fixed](bugs/bug-cut-register-shows-home.md). |
 | `calendar propose` | Fixed, with no test. It ended with "Every calendar that is due is published" after one had not been signed again. Its exit code was right. |

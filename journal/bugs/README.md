@@ -221,6 +221,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
+- [one-meter-stops-head-end](bug-one-meter-stops-head-end.md): one meter stopped the example head-end, and small meters got no answers.
 - [announcement-blinds-gateway](bug-announcement-blinds-gateway.md): after an announcement, a gateway said "no trouble" while operators refused its uploads.
 - [burst-at-cut-off-gateway](bug-burst-at-cut-off-gateway.md): a burst can lose readings at a gateway that gets no tags.
 - [burst-needs-wider-link](bug-burst-needs-wider-link.md): a mesh whose meters all send at once needs a wider link.
@@ -995,6 +996,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
+- [check-urges-early-card](bug-check-urges-early-card.md): `node --check` went by a card that was not in force.
 - [token-of-the-same-name](bug-token-of-the-same-name.md): `gridsum token` broke settings that had a client of that name.
 - [stalled-log-stops-node](bug-stalled-log-stops-node.md): a log that nobody read stopped a node.
 - [revoked-token-keeps-stream](bug-revoked-token-keeps-stream.md): a revoked token kept its stream of totals.

@@ -213,3 +213,12 @@ fn copy(it: &Deployment, from: &str, to: &str) {
     let _ = std::fs::remove_dir_all(it.path(to));
     copy_whole(&it.path(from), &it.path(to));
 }
+
+#[test]
+fn the_check_goes_by_the_card_in_force_and_not_by_one_that_is_only_approved() {
+    let mut it = Deployment::start_with_notice(600);
+    it.publication(0);
+    let _in_use = it.move_to_other_ports((3, 0));
+    it.ceremony("epoch1", &FOUR, 1, "--after epoch0");
+    it.run(0, "node --check --config op3/node.toml");
+}

@@ -381,6 +381,20 @@ fn the_check_fails_beside_a_copy_of_another_data_folder_but_not_beside_the_folde
 }
 
 #[test]
+#[ignore = "needs user namespaces"]
+fn the_check_fails_for_keys_on_a_disk_that_is_read_only() {
+    let site = Site::prepare("http");
+    let config = site.nodes[0].folder.config();
+    let key_file = gridsum_node::Config::load(&config).unwrap().key_file;
+    let script =
+        r#"mount --bind "$1" "$1" && mount -o remount,bind,ro "$1" && exec "$2" node --check --config "$3""#;
+    let mut check = std::process::Command::new("unshare");
+    check.args(["-rm", "sh", "-c", script, "sh"]).arg(key_file.parent().unwrap());
+    let said = check.arg(gridsum("node").get_program()).arg(config).output().unwrap();
+    assert!(String::from_utf8_lossy(&said.stdout).contains("FAILED  it can note its votes"), "{said:?}");
+}
+
+#[test]
 fn a_second_process_on_one_data_folder_is_refused() {
     let mut site = Site::prepare("http");
     site.nodes[0].start();

@@ -18,6 +18,8 @@ use gridsum_protocol::coap;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{DATAGRAM_BYTES_MAX, Request, Response};
 use gridsum_protocol::status::Expiry;
+use gridsum_public::{CommitteeChainFile, Folder, Item};
+use rustix::fs::Access;
 use std::io;
 use std::net::TcpListener;
 use std::num::NonZeroUsize;
@@ -38,6 +40,17 @@ pub struct CheckResult {
 pub fn check(config: &Config) -> anyhow::Result<Vec<CheckResult>> {
     let mut findings = CheckResults::default();
     findings.note("the data folder can be used", data_dir::inspect(&config.data_dir));
+    let keys = gridsum_os::files::folder_of(&config.key_file);
+    let writable = rustix::fs::access(keys, Access::WRITE_OK | Access::EXEC_OK);
+    if let unwritable @ Err(_) =
+        writable.with_context(|| format!("this user cannot write to {}", keys.display()))
+    {
+        findings.note("it can note its votes beside its key", unwritable);
+    }
+    if let Some(file) = config.spot_prices.as_ref().filter(|_| config.worker == 0) {
+        let read = std::fs::File::open(file).with_context(|| format!("cannot read {}", file.display()));
+        findings.note("the spot prices can be read", read);
+    }
     if let copied @ Err(_) = copied_data::check(&config.data_dir) {
         findings.note("no other worker's data has been copied here", copied);
     }
@@ -94,17 +107,23 @@ impl CheckResults {
     }
 }
 
-/// The card in the newest committee file that this operator has approved, or else in the first. And the first.
+/// The card that is in force, if the data folder knows one. Otherwise that in the newest committee file that this operator
+/// has approved, or else in the first. And the first committee.
 fn card(config: &Config) -> anyhow::Result<(Card, Arc<Committee>)> {
     let (_, identity) = Epochs::new(config, NonZeroUsize::MIN)?;
     data_dir::check_owner(&config.data_dir, &identity.first, config.worker)?;
     FirstRoster::new(config, &identity.first).check()?;
     let approved = KeyFolder::around(&config.key_file).approved(0);
-    let cards = approved.iter().chain([&*identity.first]).filter_map(|committee| {
-        let card = Card::of(committee, committee.operator_of(&identity.key.public())?, config.worker)?;
-        Some((committee.terms().epoch, card))
-    });
-    let (_, card) = cards.max_by_key(|(epoch, _)| *epoch).context("no committee file has a card for it")?;
+    let card_in = |it: &Committee| Card::of(it, it.operator_of(&identity.key.public())?, config.worker);
+    let in_force = || {
+        let public = Folder::at(config.data_dir.join(gridsum_public::FOLDER_NAME));
+        let chain = public.value::<CommitteeChainFile>(Item::CommitteeChain).ok()?.verify().ok()?;
+        card_in(chain.committee_at(chain.trusted().schedule().last_opened(wall_ms())?))
+    };
+    let cards =
+        approved.iter().chain([&*identity.first]).filter_map(|it| Some((it.terms().epoch, card_in(it)?)));
+    let newest = cards.max_by_key(|(epoch, _)| *epoch).map(|(_, card)| card);
+    let card = in_force().or(newest).context("no committee file has a card for it")?;
     Ok((card, identity.first))
 }
 
