@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryStreamExt;
 use gridsum_billing::Decimal;
-use gridsum_protocol::billing::{Figure, SignedStatement};
+use gridsum_protocol::billing::{Figure, SignedStatement, Statement};
 use gridsum_protocol::label::Label;
 use gridsum_protocol::{Interval, MeterId, wire};
 use jiff::civil::Date;
@@ -33,8 +33,8 @@ const COLUMNS: [Column; 8] = [
     Sparse("closing_export"),
     Optional("ratio"),
 ];
-const EXPORT: usize = 3;
-const RATIO: usize = 7;
+/// Set in a stored import if its row gave no ratio, and in an export if it gave none. No figure is so large.
+const LEFT_OUT: u64 = 1 << 62;
 pub(crate) const TABLE: &str = "CREATE TABLE displays
     (meter BIGINT NOT NULL, opened TEXT NOT NULL, closed TEXT NOT NULL, import_kwh BIGINT NOT NULL,
      export_kwh BIGINT NOT NULL, checksum BIGINT NOT NULL, PRIMARY KEY (meter, opened))";
@@ -45,8 +45,8 @@ pub(crate) struct Display {
     pub meter: MeterId,
     opened: String,
     closed: String,
-    /// Import and export.
-    pub kwh: [u64; 2],
+    /// Import and export in kWh, each perhaps with [`LEFT_OUT`].
+    figures: [u64; 2],
 }
 
 /// What has become of a file of figures.
@@ -63,10 +63,10 @@ pub struct Recorded {
 pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::Result<Recorded> {
     let (days, mut given) = (Days::of(store).await?, Vec::new());
     let mut bad = rows::read(path, COLUMNS, |line, cells| {
-        given.push((line, Display::parse(cells, &days)?, [cells[RATIO], cells[EXPORT]].map(str::is_empty)));
+        given.push((line, Display::parse(cells, &days)?));
         Ok(())
     })?;
-    let meters = Vec::from_iter(given.iter().map(|(_, display, _)| display.meter));
+    let meters = Vec::from_iter(given.iter().map(|(_, display)| display.meter));
     store.catch_up().await?;
     let (known, moves, periods) =
         (store.enrolments(&meters).await?, Moves::of(store, &meters).await?, store.periods().await?);
@@ -76,11 +76,12 @@ pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::
     for display in select(writer.sql(), &format!("meter IN ({})", list(meters))).await? {
         held.entry(display.meter).or_default().push(display);
     }
-    for (line, display, [lacks_ratio, lacks_export]) in given {
+    for (line, display) in given {
+        let [lacks_ratio, lacks_export] = display.left_out();
         let (meter, held) = (Label(display.meter), held.entry(display.meter).or_default());
         let why = match held.iter().find(|it| it.opened < display.closed && display.opened < it.closed) {
             _ if !known.contains_key(&meter.0) => format!("meter {meter} was never enrolled"),
-            Some(other) if *other != display => format!(
+            Some(other) if !other.says_all_of(&display) => format!(
                 "meter {meter} has other figures for {} to {}; --undo forgets those, given their own row",
                 other.opened, other.closed
             ),
@@ -135,17 +136,43 @@ async fn with_ratio_and_export(store: &Store, meters: &[MeterId]) -> anyhow::Res
     let (mut scaled, mut exporting) = (HashSet::new(), HashSet::new());
     while let Some(bytes) = all.try_next().await? {
         if let Ok(SignedStatement { statement, .. }) = wire::decode_versioned(&bytes) {
-            scaled.extend(statement.has_ratio.then_some(statement.meter));
-            exporting.extend(statement.export.iter().any(|it| it.kwh > 0).then_some(statement.meter));
+            let [has_ratio, has_export] = has_ratio_and_export(&statement);
+            scaled.extend(has_ratio.then_some(statement.meter));
+            exporting.extend(has_export.then_some(statement.meter));
         }
     }
     Ok([scaled, exporting])
+}
+
+fn has_ratio_and_export(statement: &Statement) -> [bool; 2] {
+    [statement.has_ratio, statement.export.iter().any(|it| it.kwh > 0)]
 }
 
 impl Display {
     /// Those of a range of meters, as they are stored, in order.
     pub async fn between(store: &Store, first: i64, last: i64) -> anyhow::Result<Vec<Self>> {
         select(store.pool(), &format!("meter BETWEEN {first} AND {last}")).await
+    }
+
+    /// Import and export.
+    pub fn kwh(&self) -> [u64; 2] {
+        self.figures.map(|it| it & !LEFT_OUT)
+    }
+
+    /// Whether a statement shows that the row needs a ratio or an export which it has left out.
+    pub fn lacks_figure_of(&self, statement: &Statement) -> bool {
+        self.left_out().into_iter().zip(has_ratio_and_export(statement)).any(|(lacks, has)| lacks && has)
+    }
+
+    /// Whether it was given no ratio, and no export.
+    fn left_out(&self) -> [bool; 2] {
+        self.figures.map(|it| it & LEFT_OUT != 0)
+    }
+
+    /// Whether another row of its meter adds nothing to it.
+    fn says_all_of(&self, other: &Self) -> bool {
+        (&self.opened, &self.closed, self.kwh()) == (&other.opened, &other.closed, other.kwh())
+            && self.figures.iter().zip(other.figures).all(|(own, others)| *own <= others)
     }
 
     /// Its first day, and the one after its last.
@@ -190,17 +217,18 @@ impl Display {
         if closed <= opened {
             return Err("`closed` must be a later day than `opened`".into());
         }
+        let no_ratio = if ratio.is_empty() { LEFT_OUT } else { 0 };
         let ratio =
             if ratio.is_empty() { Decimal::ONE } else { number(ratio, "a ratio of 1 or more, like 40", 1)? };
         let export = match (opening_export, closing_export) {
-            ("", "") => 0,
+            ("", "") => LEFT_OUT,
             ("", _) | (_, "") => {
                 return Err("give both figures of export, or neither if the display has none".into());
             }
             (opening, closing) => moved(opening, closing, ratio)?,
         };
-        let kwh = [moved(opening_import, closing_import, ratio)?, export];
-        Ok(Self { meter, opened: opened.to_string(), closed: closed.to_string(), kwh })
+        let figures = [moved(opening_import, closing_import, ratio)? | no_ratio, export];
+        Ok(Self { meter, opened: opened.to_string(), closed: closed.to_string(), figures })
     }
 }
 
@@ -243,8 +271,8 @@ impl Writer {
                 true => query("DELETE FROM displays WHERE meter = $1 AND opened = $2"),
                 false => query("INSERT INTO displays VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING")
                     .bind(display.closed.clone())
-                    .bind(display.kwh[0] as i64)
-                    .bind(display.kwh[1] as i64)
+                    .bind(display.figures[0] as i64)
+                    .bind(display.figures[1] as i64)
                     .bind(checksum(&display)),
             };
             if query.execute(self.sql()).await?.rows_affected() > 0 {
@@ -271,7 +299,7 @@ async fn select(
         sqlx::query_as::<_, (i64, String, String, i64, i64, i64)>(AssertSqlSafe(sql)).persistent(false);
     let check = |(meter, opened, closed, import, export, stored): (i64, _, _, i64, i64, i64)| {
         let display =
-            Display { meter: meter.cast_unsigned(), opened, closed, kwh: [import as u64, export as u64] };
+            Display { meter: meter.cast_unsigned(), opened, closed, figures: [import as u64, export as u64] };
         ensure!(
             checksum(&display) == stored,
             "the stored display figures of meter {} are damaged; restore a backup",

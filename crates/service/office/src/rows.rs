@@ -34,7 +34,7 @@ impl fmt::Display for BadRow {
     }
 }
 
-/// A column, by its heading. Numbers are given with a decimal point, and a cell that has no value as empty.
+/// A column, by its heading. Numbers are given with a decimal point.
 #[derive(Clone, Copy)]
 pub(crate) enum Column {
     Text(&'static str),
@@ -98,9 +98,13 @@ pub(crate) fn read_lasting<const N: usize>(
         ) {
             (Column::Text(_), Some(at)) => Ok(row.cells[at].into()),
             (_, Some(at)) => row.number_among(at, marks),
-            (Column::Sparse(_) | Column::Optional(_), None) => Ok(String::new()),
-            (Column::Text(name) | Column::Number(name), None) => {
-                let cell = at.map_or("", |at| &row.cells[at]);
+            (Column::Sparse(_) | Column::Optional(_), None)
+                if at.is_none_or(|at| row.cells[at].is_empty()) =>
+            {
+                Ok(String::new())
+            }
+            (_, None) => {
+                let (name, cell) = (column.name(), at.map_or("", |at| &row.cells[at]));
                 Err(row.error(format!("column `{name}` needs a value, and has {cell:?}")))
             }
         };

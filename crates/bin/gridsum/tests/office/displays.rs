@@ -625,9 +625,11 @@ fn a_display_without_its_ratio_moves_no_energy_to_the_next_household() {
     town.send(&office, [1, 2].map(|meter| Statement { has_ratio: true, ..stated(&a, meter) }));
     assert!(record(&town, 1, "", "1,2025-10-27,0,0,2025-11-02,144,0").contains("meter 1 has a ratio"));
     assert_eq!(billed(&town, 1, 0), "apportioned 576 0, apportioned 96 0");
+    assert!(billed(&town, 2, 0).contains("lacks_figure"), "nothing says that it was multiplied");
+    record(&town, 0, "--undo", multiplied);
     town.write(
         "more.csv",
-        &format!("{HEADER},ratio\n1,2025-10-27,10.75,0,2025-11-02,154.8,0,4\n{multiplied},"),
+        &format!("{HEADER},ratio\n1,2025-10-27,10.75,0,2025-11-02,154.8,0,4\n{multiplied},1"),
     );
     town.run(0, "displays more.csv");
     assert_eq!(
@@ -753,7 +755,7 @@ fn a_display_may_have_decimals_and_no_export() {
     let [.., c] = weeks(&town);
     town.send(&town.open_office(), [statement(&c, 1, WEEK, |_| -100)]);
     assert!(record(&town, 1, "", "1,2025-10-27,120,,2025-11-03,220,").contains("has stated export"));
-    let rows = "1,2025-10-27,120.0,3.0,2025-11-03,220.0,5.0\n2,2025-10-27,120.9,,2025-11-03,220.4,NULL";
+    let rows = "1,2025-10-27,120.0,3.0,2025-11-03,220.0,5.0\n2,2025-10-27,120.9,,2025-11-03,220.4,";
     record(&town, 0, "", rows);
     town.write("more.csv", &format!("{}\n3;2025-10-27;120,9;;2025-11-03;220,4;", HEADER.replace(',', ";")));
     town.run(0, "displays more.csv");
@@ -808,4 +810,81 @@ fn undoing_a_row_that_is_not_recorded_says_so() {
         assert!(out.starts_with("Forgot 0 ") && said.contains("line 2: it is not recorded"), "{out}{said}");
         assert!(town.run(0, &format!("{command} held.csv --undo")).0.starts_with("Forgot 1 "));
     }
+}
+
+/// Each device has one sample in each interval, and its register is so far off during these intervals.
+fn live_through(
+    town: &Town,
+    devices: &mut [crate::devices::Device],
+    off: (std::ops::Range<u64>, i64),
+    end: u64,
+) {
+    use crate::devices::{Fault, TICKS, hold_sessions};
+    let office = town.open_office();
+    for device in devices.iter_mut() {
+        device.faults.push((off.0.start * TICKS..off.0.end * TICKS, Fault::Offset(0, off.1)));
+    }
+    for at in 0..=end {
+        devices.iter_mut().for_each(|device| device.pass(at, [1000 * at as i64, 0]));
+        if at % 96 < 3 {
+            hold_sessions(
+                town,
+                &office,
+                devices.iter_mut().filter(|it| it.fitted.contains(&at)).collect(),
+                at,
+            );
+        }
+    }
+}
+
+fn is_right_or_marked(billed: &str) -> bool {
+    assert!(!billed.is_empty() && !billed.starts_with("unknown"), "{billed}");
+    billed == "statement 672 0" || !billed.starts_with("statement")
+}
+
+/// The register falls in the first week, the meter then loses its folder with its key, and the register returns in the third.
+#[test]
+#[should_panic(expected = "known issue: lost-folder-forgets-dip")]
+fn a_dips_return_is_not_billed_as_exact_though_the_meter_has_lost_its_whole_folder() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let (weeks, committee) = (weeks(&town), std::sync::Arc::new(town.committee.clone()));
+    let (loss, end) = (weeks[0].midnight(5), weeks[2].period().end + 300);
+    town.amend(loss, &[], &[(1, 101)]);
+    let mut devices = [(1, 0..loss), (101, loss..end + 1)]
+        .map(|(keys, fitted)| crate::devices::Device::new(&committee, 1, keys, fitted));
+    live_through(&town, &mut devices, (weeks[0].midnight(3)..weeks[2].midnight(3), -20_000), end);
+    let billed = billed(&town, 1, 2);
+    assert!(is_right_or_marked(&billed), "known issue: lost-folder-forgets-dip: {billed}");
+}
+
+/// The register is 20 kWh too high from the first week until that has been stated.
+#[test]
+#[should_panic(expected = "known issue: uncontradicted-sample")]
+fn a_leap_that_outlasts_its_statement_is_not_billed_as_exact() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let (weeks, committee) = (weeks(&town), std::sync::Arc::new(town.committee.clone()));
+    let end = weeks[1].period().end;
+    let mut devices = [crate::devices::Device::new(&committee, 1, 1, 0..end + 1)];
+    live_through(&town, &mut devices, (weeks[0].midnight(3)..weeks[1].midnight(5), 20_000), end);
+    let billed = billed(&town, 1, 0);
+    assert!(is_right_or_marked(&billed), "known issue: uncontradicted-sample: {billed}");
+}
+
+/// The rows are recorded before any statement. Meter 1 then states export, meter 2 a ratio, and meter 3 neither.
+#[test]
+fn a_figure_that_a_row_left_out_is_not_taken_for_zero_once_a_statement_has_it() {
+    let town = town(None, &[("Harbour", 1..4)]);
+    let ([week, ..], office) = (weeks(&town), town.open_office());
+    town.write("moves.csv", "meter,day\n1,2025-10-31\n2,2025-10-31\n3,2025-10-31\n");
+    town.run(0, "moves moves.csv");
+    assert!(record(&town, 1, "", "1,2025-10-27,0,NULL,2025-10-31,100,NULL").contains("has \"NULL\""));
+    record(&town, 0, "", &[1, 2, 3].map(|meter| format!("{meter},2025-10-27,0,,2025-10-31,100,")).join("\n"));
+    let mut statements = [1, 2, 3].map(|meter| stated(&week, meter));
+    (statements[0].export[0].kwh, statements[1].has_ratio) = (70, true);
+    town.send(&office, statements);
+    let firsts = [1, 2, 3].map(|meter| billed(&town, meter, 0).split(',').next().unwrap().to_owned());
+    assert_eq!(
+        firsts,
+        ["apportioned 384 40 lacks_figure", "apportioned 384 0 lacks_figure", "apportioned 100 0 settled"]
+    );
 }

@@ -531,3 +531,21 @@ fn a_key_that_was_given_up_stays_so_after_any_restore(database: Option<String>) 
     }
     assert!(matches!(unaware, (false, (503, why)) if why.contains(&lost)));
 }
+
+/// The journal is mounted read-only, for one command alone. Backups that name it would take it for whole.
+#[test]
+#[ignore = "needs user namespaces"]
+fn a_journal_that_can_be_read_is_not_replaced_unless_it_can_be_marked_so() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    week(&town, 0);
+    drop(town.open_office());
+    let script =
+        format!("mount -o bind,ro {JOURNAL} {JOURNAL} && exec \"$0\" office new-journal second.journal");
+    let mut command = std::process::Command::new("unshare");
+    command.args(["-rm", "sh", "-c", &script, env!("CARGO_BIN_EXE_gridsum")]).current_dir(town.path(""));
+    let said =
+        String::from_utf8(command.env("GRIDSUM_DATABASE", &town.database).output().unwrap().stderr).unwrap();
+    assert!(said.contains("cannot be marked as replaced") && !town.path("second.journal").exists(), "{said}");
+    std::fs::rename(town.path(JOURNAL), town.path("away")).unwrap();
+    town.run(0, "new-journal second.journal");
+}

@@ -131,6 +131,9 @@ impl Displayed {
             Self::BelowStatements => Some("the statements come to more"),
             Self::AboveStatements => Some("the statements come to less, and leave nothing out"),
             Self::BeyondClass => Some("it is beyond the meter's class"),
+            Self::LacksFigure => Some(
+                "it lacks the export or the ratio that the meter has stated; undo it, and give it with that",
+            ),
         }
     }
 }

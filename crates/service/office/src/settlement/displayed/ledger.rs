@@ -92,11 +92,20 @@ impl Ledger {
             let cuts = |at: Interval| {
                 !timeline.changes.contains(&at) && periods.iter().any(|it| it.0.lies_in_part(it.1, at))
             };
+            let lacks_figure = |reach: &Reach| {
+                periods.iter().any(|(period, account)| {
+                    let is_reached = |it: &&Statement| {
+                        !common(&period.period.calendar.intervals(it.stay), &reach.stated).is_empty()
+                    };
+                    account.statements.iter().filter(is_reached).any(|it| display.lacks_figure_of(it))
+                })
+            };
             let reach = match timeline.reach(display.days()?) {
+                Some(it) if lacks_figure(&it) => Err(Displayed::LacksFigure),
                 Some(it) if cuts(it.stated.start) || cuts(it.stated.end) => Err(Displayed::CutsStatement),
                 reach => reach.ok_or(Displayed::DaysNotBilled),
             };
-            this.rows.push(Row { kwh: display.kwh, reach, unstated: Vec::new() });
+            this.rows.push(Row { kwh: display.kwh(), reach, unstated: Vec::new() });
         }
         for (period, account) in periods {
             account

@@ -38,6 +38,8 @@ pub enum Displayed {
     AboveStatements,
     /// They leave more energy than the meter's class allows.
     BeyondClass,
+    /// They came without a ratio or an export, and a statement of their days has one.
+    LacksFigure,
 }
 
 /// Some enrolled intervals that no statement covers.

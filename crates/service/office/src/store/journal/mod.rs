@@ -158,13 +158,19 @@ impl Store {
             made => made.with_context(|| format!("cannot create the journal {}", path.display()))?,
         }
         if has_old {
-            // Older backups name the old journal, and must not take it for whole. Its disk may be full.
+            // Older backups name the old journal, and must not take it for whole.
             let (mut writer, successor) = (self.level_writer().await?, path.display().to_string());
             writer.record(Entry::Replaced(successor.clone()));
             if let Some(appender) = &mut writer.appender {
                 appender.mark.successor = Some(successor);
             }
-            is_usable(writer.commit().await)?;
+            if !is_usable(writer.commit().await)? {
+                std::fs::remove_file(&path)?;
+                bail!(
+                    "the old journal cannot be marked as replaced, so a restored backup would take it for whole; \
+                     make it writable, or move it away or unmount it for good, and run this again"
+                );
+            }
         }
         self.journal = Some(path);
         self.catch_up().await
