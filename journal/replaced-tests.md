@@ -932,3 +932,14 @@ Their machine had text in place of certificates, and its folder for backups was 
 
 `a_dawdler_is_not_waited_for_once_another_lane_has_settled_late` pinned [the bug itself](bugs/bug-late-lane-ends-the-wait.md): that a lane which is merely late ends the wait. `a_dawdler_is_waited_for_less_the_farther_away_the_author_of_a_settled_lane_is` has its four cases with the same times, where the late lane's author is far, and three more.
 The trials of the deadline that the old rule was made for are unchanged, and `nor_do_they_beside_one_that_is_two_seconds_away` is a harder one. `a_report_that_reached_only_an_operator_that_lags_by_half_a_minute_is_left_out` pinned a loss, and is now an expected failure.
+
+## With the readers' and the office's fixes
+
+None of these plays a fault.
+
+| test | change |
+|---|---|
+| `a_display_without_its_ratio_moves_no_energy_to_the_next_household` | It demanded that a row without a ratio be used if it came before its statement, which is [the bug](bugs/bug-null-display-moves-export.md). It now demands the refusal, and the same bill once the row has its ratio. |
+| `a_display_may_have_decimals_and_no_export` | One cell had `NULL`, against the manual. It is empty, and another test demands the refusal. |
+| `test_a_section_is_switched_and_back_with_no_move_and_earlier_rows_stay` | It demanded that a later row block a run. It now demands that the row stay, and that a contradiction be refused. |
+| `the_final_series_adds_up_to_the_bills_and_is_withheld_where_few_homes_state` | It demands one more caveat. |

@@ -290,6 +290,27 @@ def test_a_feed_that_is_stopped_leaves_the_figures_of_another(room, past):
     assert room.heard("district/District 003")[-1]["kw"] is not None
 
 
+def test_a_feed_that_is_cut_off_leaves_the_figures_of_another_while_that_lives(room, past, ticking):
+    """The second committee stands for the same one, as a feed that is cut off sees it."""
+    committee, server = ticking
+    room.broker()
+    room.subscribe()
+    healthy = room.feed(past, room.mqtt, "--state=healthy")
+    until(room.is_ready)
+    (room.folder / "feed.log").unlink()
+    room.feed(committee, room.mqtt)
+    until(room.is_ready)
+    hear_the_rest(room)
+    before = len(room.heard("status"))
+    server.send_signal(signal.SIGSTOP)
+    until(lambda: not room.is_ready())
+    since = len(room.heard("status"))
+    until(lambda: len(room.heard("status")) > since + 2)
+    assert set(room.heard("status")[before:]) == {"live"} and room.heard("system/all")[-1]["quality"] != "stale"
+    healthy.kill()
+    until(lambda: room.heard("system/all")[-1]["quality"] == "stale")
+
+
 def hear_the_rest(room):
     room.start("mark", "mosquitto_pub", "-h", "127.0.0.1", "-p", str(room.broker_port), "-t", "gridsum/end", "-m", "{}")
     until(lambda: room.heard("end"))

@@ -112,6 +112,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [early-spare](bug-early-spare.md): two machines both pass for an operator's first.
 - [evidence-fetched-at-every-start](bug-evidence-fetched-at-every-start.md): each start fetched all peers' evidence again.
 - [false-alarm-of-a-blank-anchor](bug-false-alarm-of-a-blank-anchor.md): a node said that a sound anchor had lost data.
+- [far-node-gets-no-list](bug-far-node-gets-no-list.md): an operator over a second away never got the lists that it had missed.
 - [floor-outlasts-rejoin](bug-floor-outlasts-rejoin.md): `rejoin --accept-risk` could not pass the anchor's floor.
 - [force-seal-claims-success](bug-force-seal-claims-success.md): `force-seal` said that a worker had sealed when it had not.
 - [forced-seal-forgotten](bug-forced-seal-forgotten.md): a restore hides a forced seal, and the votes that followed it.
@@ -328,6 +329,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 - [idle-restart-shows-load](bug-idle-restart-shows-load.md): a restart just after an idle interval can show one bit of the load.
 - [slow-register-shows-load](bug-slow-register-shows-load.md): a register that is updated every few minutes is read only under a low load.
+- [uncontradicted-sample](bug-uncontradicted-sample.md): a wrong sample is believed if a real home could have given it.
 - [unseen-outage](bug-unseen-outage.md): a meter that is not told of an outage still signs 0 Wh.
 - [untold-pace-shows-load](bug-untold-pace-shows-load.md): firmware that samples at each change shows the load.
 
@@ -337,7 +339,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [last-digit](bug-last-digit.md): among meters that count in tens, a total ends in one home's last digit.
 - [slow-sensors-lose-minutes](bug-slow-sensors-lose-minutes.md): slow sensors of Home Assistant lose readings of one minute.
 - [steps-found-late](bug-steps-found-late.md): a coarse register with an odd offset is found out only as its load changes.
-- [uncontradicted-sample](bug-uncontradicted-sample.md): a wrong sample is believed if a real home could have given it.
 
 ### Fixed
 
@@ -483,10 +484,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
-- [stale-file-passes-beside-swaps](bug-stale-file-passes-beside-swaps.md): a file with a stolen key passed `roster sync` while swaps were planned.
-- [restart-drops-sound-roster](bug-restart-drops-sound-roster.md): `roster sync --follow` lost its last sound file at a restart.
-- [stolen-key-runbook](bug-stolen-key-runbook.md): the runbook for a stolen key enrolled no key.
-- [cut-register-shows-home](bug-cut-register-shows-home.md): a register that was cut at a line's end gave a depot cover again.
 - [announcement-lifts-swap-guard](bug-announcement-lifts-swap-guard.md): after an announcement, `roster sync` let another row end a swap's overlap.
 - [application-stuck-at-liars](bug-application-stuck-at-liars.md): one operator could stop `roster sync` for good.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
@@ -499,6 +496,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [busy-notice-shortens-lead](bug-busy-notice-shortens-lead.md): just after three changes, a swap's overlap begins too late for an early visit.
 - [cells-beyond-header](bug-cells-beyond-header.md): a register confirmed a meter whose row said `removed`.
 - [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
+- [cut-register-shows-home](bug-cut-register-shows-home.md): a register that was cut at a line's end gave a depot cover again.
 - [damaged-own-roster](bug-damaged-own-roster.md): a damaged roster spoilt its public copy, and was read without a pause.
 - [dated-line-hides-later-line](bug-dated-line-hides-later-line.md): a dated line that stayed in the file hid its meter's later line.
 - [dated-line-undoes-move](bug-dated-line-undoes-move.md): a sync dropped a meter's move beside its dated swap.
@@ -513,6 +511,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [former-row-gives-cover](bug-former-row-gives-cover.md): a disowned meter counted as cover under its former row.
 - [former-row-takes-place](bug-former-row-takes-place.md): liars choose the replaced device's reading.
 - [full-annex-refuses-district](bug-full-annex-refuses-district.md): a lead can name only so many of other slices' disowned meters.
+- [full-disk-drops-snapshot](bug-full-disk-drops-snapshot.md): a register's snapshot that a full disk had refused was never written.
 - [hung-first-register-stops-totals](bug-hung-first-register-stops-totals.md): nodes that waited for a hung register did not say so.
 - [late-lane-forgets-discount](bug-late-lane-forgets-discount.md): a node that was down while a removal took effect counted the removed meters as cover.
 - [late-put-off-swap-voids-display](bug-late-put-off-swap-voids-display.md): a swap that was put off until a period's last hours made the displays useless.
@@ -535,6 +534,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [renaming-refuses-totals](bug-renaming-refuses-totals.md): while a district is being renamed, its totals can be refused.
 - [replanned-device-drops-old-key](bug-replanned-device-drops-old-key.md): another device for an adopted swap ended the key of the one on the wall.
 - [respelt-export-loses-pool](bug-respelt-export-loses-pool.md): an export that respelt every district lost the pool.
+- [restart-drops-sound-roster](bug-restart-drops-sound-roster.md): `roster sync --follow` lost its last sound file at a restart.
 - [restore-forgets-allowance](bug-restore-forgets-allowance.md): a restored node counts every row that was ever approved as unattended.
 - [restore-revives-approvals](bug-restore-revives-approvals.md): a restore brought back an approval that had been taken back.
 - [roster-files-misread](bug-roster-files-misread.md): `roster sync` took four kinds of file wrongly.
@@ -548,7 +548,9 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [small-jobs-starve-rounds](bug-small-jobs-starve-rounds.md): a stream of small applications could take the cores from the rounds.
 - [small-town-does-not-wait](bug-small-town-does-not-wait.md): a small town does not wait for its operators.
 - [stale-copy-passes-for-check](bug-stale-copy-passes-for-check.md): after restores, a mass that waited was forgotten.
+- [stale-file-passes-beside-swaps](bug-stale-file-passes-beside-swaps.md): a file with a stolen key passed `roster sync` while swaps were planned.
 - [starved-pads](bug-starved-pads.md): a few meters' pads waited for an idle machine.
+- [stolen-key-runbook](bug-stolen-key-runbook.md): the runbook for a stolen key enrolled no key.
 - [stolen-key-waits-for-a-turn](bug-stolen-key-waits-for-a-turn.md): after three routine changes, a stolen key counted for well over a notice.
 - [swap-planned-anew-loses-overlap](bug-swap-planned-anew-loses-overlap.md): a swap that was planned anew three hours ahead lost its overlap.
 - [sync-gives-up-at-once](bug-sync-gives-up-at-once.md): `roster sync` took back a waiting row that was to end a stolen key's overlap.
@@ -672,6 +674,10 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ## Bills and the office
 
+### Open
+
+- [lost-folder-forgets-dip](bug-lost-folder-forgets-dip.md): a meter that loses its whole folder bills a dip's return as exact.
+
 ### Limits
 
 - [last-bench-day-takes-share](bug-last-bench-day-takes-share.md): a meter's last day before its enrolment takes a share of its next statement.
@@ -760,6 +766,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [misleading-area-and-move](bug-misleading-area-and-move.md): two messages give the wrong reason.
 - [moves-before-the-roster](bug-moves-before-the-roster.md): the runbook had moves repeated in an office that knew no meter.
 - [new-journal-cut-short](bug-new-journal-cut-short.md): an unfinished journal took the place of a whole one.
+- [null-display-moves-export](bug-null-display-moves-export.md): a display's row without export gave one household's credit to the next.
 - [odd-intervals-miscount-hours](bug-odd-intervals-miscount-hours.md): the SQL views miscounted intervals that do not divide an hour.
 - [office-mixes-deployments](bug-office-mixes-deployments.md): after a second ceremony for the same meters, the office gave the old deployment's totals.
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
@@ -779,6 +786,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [put-off-swap-at-move-bills-twice](bug-put-off-swap-at-move-bills-twice.md): a swap that was planned for the day of a move, and put off, billed some hours twice.
 - [put-off-swap-loses-statement](bug-put-off-swap-loses-statement.md): a swap that was put off past a period's end lost the period's statement.
 - [put-off-swap-voids-display](bug-put-off-swap-voids-display.md): a swap that was put off made the displays useless.
+- [read-only-journal-passes-for-whole](bug-read-only-journal-passes-for-whole.md): a journal that could not be marked as replaced was believed after a restore.
 - [recall-misses-statements](bug-recall-misses-statements.md): a meter dropped statements that a restored office lacked.
 - [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
 - [reenrolled-shows-former-household](bug-reenrolled-shows-former-household.md): a household whose meter is enrolled as it moves in can be shown the one before.
@@ -966,6 +974,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
 - [refused-name-passes-for-live](bug-refused-name-passes-for-live.md): a figure that the broker refuses by its name passes for published.
 - [renamed-district-shortens-area](bug-renamed-district-shortens-area.md): a range across a renaming gave short areas as whole.
+- [second-feed-blanks-figures](bug-second-feed-blanks-figures.md): a feed that was cut off overwrote a healthy feed's figures.
 - [small-page-faults](bug-small-page-faults.md): small faults of the pages.
 - [switched-feeder-renamed](bug-switched-feeder-renamed.md): a feeder that was switched to another substation lost its name.
 - [system-good-without-district](bug-system-good-without-district.md): the system was `good` without one of its districts.

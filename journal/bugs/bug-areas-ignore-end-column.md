@@ -11,3 +11,5 @@
 **Test.** `test_a_time_in_a_column_that_is_not_read_is_refused`, for the command and Python, and `a_contract_with_an_end_is_not_taken_to_last`. Both fail without the fix.
 
 **Cost.** A file with a harmless column of dates is refused until that is renamed.
+
+**Attack.** An independent test got `EndDate` and `validTo` past the first form, with dates such as `08-Jan-27` and `20261231`. Those are refused now. A date in yet another form, under a heading in another language, still passes.

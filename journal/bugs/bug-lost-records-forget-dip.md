@@ -34,5 +34,5 @@ Reading the falls from the load profile held in the 120 lives of [a fourth attac
 **Fix.** It stood as a limit for a while, until a review of the known issues counted it as a wrong answer. The two records of statements now hold the falls too, and a history that is older than the last statement takes them over, in firmware as well.
 For a folder that is lost or restored whole, the office is the last copy. A statement has two bits: that a fall is open, and that the meter knows its last statement to have said so. If one has the first and the next lacks the second, the fall was forgotten.
 A bit for "my history is lost" would have been set by every new meter. These two are clear in a sound meter's statements, whose bytes are unchanged. `statements_show_the_office_that_a_fall_was_forgotten_with_all_the_records` fails without them.
-The office learns that a register has fallen, though not when or how far. A fall that comes after the last statement, and is lost with the whole folder, leaves no trace anywhere.
+The office learns that a register has fallen, though not when or how far. A fall that comes after the last statement, and is lost with the whole folder, leaves no trace anywhere, which [is open](bug-lost-folder-forgets-dip.md).
 The office [marks invoices from then on](../displays.md#forgotten-falls), until the display is read.

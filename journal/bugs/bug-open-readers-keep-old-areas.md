@@ -11,3 +11,5 @@
 **Test.** `test_an_open_page_follows_its_hosts_areas_and_says_when_it_cannot`, `test_the_command_follows_a_file_of_areas_that_changes` and `test_python_follows_a_file_of_areas_that_changes`. Each fails without the fix.
 
 **Cost.** By estimate, a page with 34,000 districts fetches 3 MB every 10 s from its own host.
+
+**Attack.** An independent test found that the planner's row for a new district ended every follower, since the roster gets that district only a notice later. After their first table they now make its areas partial, as the feed does. `test_a_district_that_is_not_enrolled_yet_makes_its_area_partial_and_ends_no_reader` fails without that. The page was only read.

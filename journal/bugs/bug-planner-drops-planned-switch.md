@@ -12,3 +12,5 @@ We thought of replacing only rows of the past, but that makes the result depend 
 **Test.** `test_a_plan_keeps_the_rows_remarks_and_regions_that_a_person_added` fails without the fix. `test_a_section_is_switched_and_back_with_no_move_and_earlier_rows_stay` demanded the old refusal, and now demands the new one.
 
 **Cost.** To correct a run with the same `--from`, its rows must be deleted first.
+
+**Attack.** An independent test found three faults in the first form. A first plan replaced a dated file that had a slip. A later row brought back a district that the plan had retired. And a plain run made today of what an earlier run had planned for next week. The first two are refused now, and the third adds no row. `test_later_rows_are_neither_brought_forward_nor_left_to_revive_a_district` has the last two.

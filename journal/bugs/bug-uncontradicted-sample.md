@@ -1,6 +1,6 @@
 # uncontradicted-sample: a wrong sample is believed if a real home could have given it
 
-**A limit.** gridsum reports what the register shows. One that is wrong at a boundary gives a wrong reading if nothing contradicts it before the reading is sent: by up to 1.5 kWh with a sample every 10 s, or [0.3 kWh with the power](bug-leap-beside-power.md), and up to the class with one in each interval. A frozen one gives 0 unless its source also shows the power. An invoice can be wrong in the same ways, and be called exact. Give the meter a sample every few seconds, from a source that shows the power.
+**Open.** gridsum reports what the register shows. One that is wrong at a boundary gives a wrong reading if nothing contradicts it before the reading is sent: by up to 1.5 kWh with a sample every 10 s, or [0.3 kWh with the power](bug-leap-beside-power.md), and up to the class with one in each interval. A frozen one gives 0 unless its source also shows the power. An invoice can be wrong in the same ways, and be called exact. Give the meter a sample every few seconds, from a source that shows the power.
 
 **How it showed.** It is what is left of [register-dip](bug-register-dip.md) and [impossible-leap](bug-impossible-leap.md).
 Also left is the return from a dip of under three times the energy between two samples, which one ordinary step has passed for: random towns of real meters showed that. A bill can be wrong by such a dip, or by one for whose return a leap has passed that never falls back. [One that does](bug-leap-passes-for-return.md) is handled.
@@ -25,4 +25,6 @@ The argument never covered restarts: a leap that was seen [is now stored](bug-le
 
 **Fixed in part.** The power is now used, in telegrams as with Home Assistant: [a register that lags behind it](bug-hourly-register.md) gives no reading. That leaves a lag of up to 20 Wh or 75 s, a part of a sum that freezes while the rest moves, and every source without a power.
 
-**Test.** `a_leap_within_the_class_at_an_intervals_only_sample_is_reported_as_the_register_shows_it` was the expected failure, and now pins the edge.
+**Test.** `a_leap_within_the_class_at_an_intervals_only_sample_is_reported_as_the_register_shows_it` pins what the reading is. The expected failure, for the invoice, is `a_leap_that_outlasts_its_statement_is_not_billed_as_exact`: 692 kWh for 672.
+
+**Open again.** The argument above covers the reading, but an invoice could be marked. A statement could say that its source shows no power, and the office mark those. That was not built. It would mark every invoice from firmware and from CSV, and a source with power can still be wrong by 0.3 kWh at a boundary.

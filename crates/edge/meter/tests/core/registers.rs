@@ -567,8 +567,7 @@ fn a_first_sample_that_is_too_low_is_in_no_reading_and_no_bill() {
 }
 
 /// No other sample comes before the cutoff, and a home that used so much would give the same ones.
-///
-/// Pins a limit: journal/bugs/bug-uncontradicted-sample.md.
+/// See journal/bugs/bug-uncontradicted-sample.md.
 #[test]
 fn a_leap_within_the_class_at_an_intervals_only_sample_is_reported_as_the_register_shows_it() {
     let mut home = Home::after(&World::new(), 4, |_| LOAD);

@@ -47,7 +47,7 @@ impl Refused {
 }
 
 impl Connection {
-    pub async fn open(broker: &Broker, client_id: &str, will: LastWill) -> anyhow::Result<Self> {
+    pub async fn open(broker: &Broker, client_id: &str, will: Option<LastWill>) -> anyhow::Result<Self> {
         let stream = timeout(PATIENCE, reach(broker)).await.context("it takes no connection")??;
         let codec = Codec { max_incoming_size: Some(ANSWER_BYTES_MAX), max_outgoing_size: None };
         let mut connection = Self { stream: Framed::new(stream, codec), packet_bytes_max: None };
@@ -59,7 +59,7 @@ impl Connection {
         };
         let login = broker.login.as_ref().map(|(user, password)| Login::new(user, password.get()));
         match connection
-            .ask(Packet::Connect(connect, Some(will), login))
+            .ask(Packet::Connect(connect, will, login))
             .await
             .context("it does not answer in MQTT 5")?
         {

@@ -27,8 +27,10 @@ use tokio::time::{sleep, timeout};
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
 /// The last will of an earlier process, or of a second feed, replaces the status for no longer than this.
 const STATUS_PAUSE: Duration = Duration::from_secs(3);
+/// Another feed's status may be so late.
+const HEARING_SLACK: Duration = Duration::from_secs(2);
 /// A stop takes no longer than this.
-const WITHDRAWAL_MAX: Duration = Duration::from_secs(9);
+const WITHDRAWAL_MAX: Duration = Duration::from_secs(10);
 /// So many figures of each interval show whether the broker refuses their names. Each costs a round trip.
 const NAMES_CHECKED: usize = 32;
 const PART_FIGURES: usize = 250;
@@ -90,7 +92,7 @@ impl Broker {
     pub async fn withdraw(&self, feed: &Feed) {
         let Some(snapshot) = feed.current() else { return };
         let withdraw = async {
-            if matches!(timeout(STATUS_PAUSE + RECONNECT_PAUSE, self.hear_other_feed()).await, Ok(Ok(()))) {
+            if self.hears_other_feed().await {
                 return Ok(());
             }
             let session = self.open(&new_client_id()).await?;
@@ -104,14 +106,22 @@ impl Broker {
     }
 
     /// It has a connection of its own, since some brokers hang up on a user who may not subscribe.
-    async fn hear_other_feed(&self) -> anyhow::Result<()> {
-        let mut connection = self.open(&new_client_id()).await?.connection.into_inner();
-        connection.hear(&format!("{}/status", self.prefix), b"live").await
+    async fn hears_other_feed(&self) -> bool {
+        let hear = async {
+            let mut connection = Connection::open(self, &new_client_id(), None).await?;
+            connection.hear(&format!("{}/status", self.prefix), b"live").await
+        };
+        matches!(timeout(STATUS_PAUSE + HEARING_SLACK, hear).await, Ok(Ok(())))
+    }
+
+    /// Ends once no other feed is live. Until then, whatever this one calls stale would replace that one's figures.
+    async fn outlast_other_feeds(&self) {
+        while self.hears_other_feed().await {}
     }
 
     async fn open(&self, client_id: &str) -> anyhow::Result<Session<'_>> {
         let will = LastWill::new(format!("{}/status", self.prefix), "offline", QoS::AtLeastOnce, true, None);
-        let connection = Mutex::new(Connection::open(self, client_id, will).await?);
+        let connection = Mutex::new(Connection::open(self, client_id, Some(will)).await?);
         Ok(Session { connection, prefix: &self.prefix })
     }
 
@@ -127,7 +137,7 @@ impl Broker {
         // The present figures get the connection first.
         tokio::select! {
             biased;
-            ended = session.publish_present(feed.clone(), is_up) => ended,
+            ended = session.publish_present(self, feed.clone(), is_up) => ended,
             ended = session.publish_intervals(feed, backlog, size) => ended,
             ended = session.keep_alive() => ended,
         }
@@ -181,12 +191,23 @@ struct Part<'a> {
 impl Session<'_> {
     async fn publish_present(
         &self,
+        broker: &Broker,
         mut feed: Feed,
         is_up: &watch::Sender<bool>,
     ) -> anyhow::Result<Infallible> {
         let mut refusal = None;
         loop {
             let (snapshot, now) = (feed.newest.borrow_and_update().clone(), now_ms());
+            let is_fresh = snapshot.as_ref().is_some_and(|it| it.is_fresh(now));
+            let changes = snapshot.as_ref().map_or([u64::MAX; 2], |it| [*it.fresh.start(), *it.fresh.end()]);
+            let change = changes.into_iter().find(|&moment| moment >= now).unwrap_or(u64::MAX);
+            if !is_fresh {
+                tokio::select! {
+                    changed = feed.newest.changed() => { changed?; continue }
+                    () = until(change) => continue,
+                    () = broker.outlast_other_feeds() => {}
+                }
+            }
             let last = refusal.take();
             if let Some(snapshot) = &snapshot {
                 refusal = self.publish_figures(snapshot, now, last.as_ref()).await?;
@@ -197,18 +218,24 @@ impl Session<'_> {
                     "some figures do not go out; check the rights of the broker's user: {topic}: {why}"
                 );
             }
-            let live = snapshot.as_deref().filter(|it| it.is_fresh(now) && refusal.is_none());
-            let changes = snapshot.as_ref().map_or([u64::MAX; 2], |it| [*it.fresh.start(), *it.fresh.end()]);
-            let change = changes.into_iter().find(|&moment| moment >= now).unwrap_or(u64::MAX);
+            let live = snapshot.as_deref().filter(|_| is_fresh && refusal.is_none());
             loop {
                 self.publish_status(live.filter(|_| feed.stuck.is_closed())).await?;
                 if !is_up.send_replace(refusal.is_none()) && refusal.is_none() {
                     tracing::info!("publishing to the broker");
                 }
+                let pause = async {
+                    let others = async {
+                        if !is_fresh {
+                            broker.outlast_other_feeds().await
+                        }
+                    };
+                    tokio::join!(sleep(STATUS_PAUSE), others);
+                };
                 tokio::select! {
                     changed = feed.newest.changed() => break changed?,
                     () = until(change) => break,
-                    () = sleep(STATUS_PAUSE) => {}
+                    () = pause => {}
                 }
                 // Rights may have been given, and then all the figures go again.
                 if let Some(Refusal { message, .. }) = &refusal {
