@@ -112,6 +112,17 @@ def test_a_plan_keeps_the_rows_remarks_and_regions_that_a_person_added(tmp_path,
 
     assert plan(tmp_path, rows, "--first") == [[], []] and "dated rows" in capfd.readouterr().err
     assert file.read_text().splitlines() == own + added
+    file.write_text(slip := file.read_text().replace("2099", "99"))
+    assert plan(tmp_path, rows, "--first") == [[], []] and file.read_text() == slip
+
+
+def test_later_rows_are_neither_brought_forward_nor_left_to_revive_a_district(tmp_path, capfd):
+    plan(tmp_path, rows := ["T1,F1,Quay"] * 70 + ["T2,F1,Quay"] * 70, "--first")
+    (tmp_path / "plan/districts.csv").rename(tmp_path / "roster.csv")
+    switched, later = rows[:70] + ["T2,F2,Quay"] * 70, "--roster=roster.csv"
+    tree = plan(tmp_path, switched, later, "--from=2099-01-01T00:00Z")[1]
+    assert len(tree) == 3 and plan(tmp_path, switched, later)[1] == tree
+    assert plan(tmp_path, rows[:70], later) == [[], []] and "line 4" in capfd.readouterr().err
 
 
 @pytest.mark.parametrize(
@@ -121,6 +132,14 @@ def test_a_plan_keeps_the_rows_remarks_and_regions_that_a_person_added(tmp_path,
         ("validFrom", "2027-03-15", False),
         ("Gültig bis", "15.3.2027 10:00", False),
         ("End date", "46461", False),
+        ("contractEndDate", "46461", False),
+        ("validto", "46461", False),
+        ("Ende", "1/8/27 10:00", False),
+        ("Ende", "08-Jan-27", False),
+        ("Ende", "08 Jan 2027", False),
+        ("Ende", "20261231", False),
+        ("asset", "20269999", True),
+        ("address", "12 Old 1234 Road", True),
         ("to", "", True),
         ("Note: surveyed", "2027-03-15", True),
         ("why", "2027-03-15: a new cable", True),

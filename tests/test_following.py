@@ -55,9 +55,13 @@ def test_a_reader_that_resumes_beyond_a_gap_gets_it_once_it_is_published(past):
 
 
 def write_areas(file, region):
+    replace(file, f"district,region\nDistrict 003,{region}\n")
+
+
+def replace(file, text):
     """It is dated back, since a file that has only just changed may be half written."""
     draft = file.with_name("draft")
-    draft.write_text(f"district,region\nDistrict 003,{region}\n")
+    draft.write_text(text)
     os.utime(draft, (EARLY, EARLY))
     draft.replace(file)
 
@@ -83,3 +87,19 @@ def test_the_command_follows_a_file_of_areas_that_changes(past, tmp_path):
         after = "South" in islice(regions, 1000)
         follower.kill()
     assert (before, after) == ("North", True)
+
+
+def test_a_district_that_is_not_enrolled_yet_makes_its_area_partial_and_ends_no_reader(past, tmp_path):
+    rows = "district,region\nDistrict 001,North\nDistrict 002,North\nDistrict 003,North\nDistrict 004,South\n"
+    (file := tmp_path / "areas.csv").write_text(rows)
+    command = [GRIDSUM, "totals", "--committee", past.file, "--interval=200", "--follow", "--json", "--areas", file]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as follower:
+        tables, lines = Client(past.file).follow(areas=file, after=199), map(json.loads, follower.stdout)
+        assert next(tables).net_wh[1] == next(lines)["totals"][1]["net_wh"]
+        replace(file, rows + "New,South\n")
+        souths = (line["totals"][1] for line in islice(lines, 1000))
+        printed = next((it for it in souths if it["missing"]), None)
+        follower.kill()
+    south = next(tables).iloc[1]
+    assert south.missing == "New" and south.isna().net_wh and south.partial_wh > 0
+    assert printed and (printed["net_wh"], printed["missing"]) == (None, "New") and printed["partial_wh"] > 0

@@ -32,7 +32,11 @@ _NO_VALUES = frozenset(
 # A time in a column that is not read may say when a row begins or ends. The programs have the same rule.
 _TIME_WORDS = frozenset(["from", "to", "until", "till", "since", "start", "begin", "end", "date", "time", "valid"])
 _REMARKS = ("note", "remark", "comment")
-_DATE = re.compile(r"(\d{4}[-./]\d\d?[-./]\d\d?|\d\d?[-./]\d\d?[-./]\d{4})(\Z|[T ]\d)", re.ASCII)
+_TIME_ENDINGS = ("date", "time", "until", "from", "validto")
+_MONTH = re.compile(r"([ -])(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\1")
+_DATE = re.compile(
+    r"(\d{4}[-./]\d\d?[-./]\d\d?|\d\d?[-./]\d\d?[-./](\d\d){1,2}|20\d\d[01]\d[0-3]\d)(\Z|[t ]\d)", re.ASCII
+)
 # A file that has changed more lately may be half written, and yet look sound.
 _SETTLING_MS = 1000
 
@@ -96,6 +100,16 @@ class Areas:
         parents = sums[["start_utc", "district", "parent"]].drop_duplicates(["start_utc", "district"], keep="last")
         return self._named(table.merge(parents, how="left", on=["start_utc", "district"]), refused, "start_utc")
 
+    def _with_absent(self, districts: pd.DataFrame) -> pd.DataFrame:
+        """One interval's table, with a refused row for each district that is in an area then, and not in the roster."""
+        start_ms, members = districts.start_utc.iloc[0].value // 10**6, self._members
+        placed = members["name"][(members.from_ms <= start_ms) & (start_ms < members.until_ms)]
+        absent = sorted(set(placed) - {normalize("NFC", name) for name in districts.district.dropna()})
+        rows = districts.iloc[[0] * len(absent)].assign(
+            district=absent, net_wh=None, refusal="low_coverage", counted_meters=0, enrolled_meters=0
+        )
+        return pd.concat([districts, rows.astype(districts.dtypes.to_dict())], ignore_index=True)
+
     def _sums(self, districts: pd.DataFrame) -> tuple[pd.DataFrame, pd.DataFrame]:
         """The areas' rows, and a row for each district that one of them lacks.
 
@@ -149,16 +163,22 @@ class WatchedAreas:
         self._file = Path(file).absolute()
         self._bytes = self._file.read_bytes()
         self._areas = Areas(file)
+        self._has_served = False
 
-    def current(self) -> Areas:
-        """Looks at the file first. While that has a fault, the last sound areas hold."""
+    def totals(self, districts: pd.DataFrame) -> pd.DataFrame:
+        """One interval's areas. It looks at the file first, and while that has a fault the last sound areas hold.
+
+        A file names a new district before the roster has it. So after the first table, that only makes areas partial.
+        """
         try:
             found = self._file.read_bytes()
             if found != self._bytes and abs(self._file.stat().st_mtime * 1000 - clock.now_ms()) >= _SETTLING_MS:
                 self._areas, self._bytes = Areas(self._file), found
         except (OSError, ValueError) as error:
             log.warning("the last version of the areas holds: %s", error)
-        return self._areas
+        table = self._areas.totals(self._areas._with_absent(districts) if self._has_served else districts)
+        self._has_served = True
+        return table
 
 
 def _read(text: str) -> list[_Row]:
@@ -206,9 +226,10 @@ def _read(text: str) -> list[_Row]:
 
 
 def _is_time(heading: str, cell: str) -> bool:
-    if not re.search("[0-9]", cell) or heading.lower().startswith(_REMARKS):
+    if not re.search("[0-9]", cell) or (heading := heading.lower()).startswith(_REMARKS):
         return False
-    return bool(_DATE.match(cell) or _TIME_WORDS.intersection(re.split(r"[\W_]", heading.lower())))
+    is_of_times = heading.endswith(_TIME_ENDINGS) or _TIME_WORDS.intersection(re.split(r"[\W_]", heading))
+    return bool(is_of_times or _DATE.match(_MONTH.sub("-1-", cell.lower())))
 
 
 def _check(rows: list[_Row]) -> None:

@@ -180,7 +180,7 @@ class Client:
         def read(interval: int) -> pd.DataFrame:
             table = self._table(names, scope, range(interval, interval + 1), allow_gaps=False)
             if watched:
-                return watched.current().totals(table)
+                return watched.totals(table)
             return tree.totals(table) if tree else table
 
         return follow(self._source, read, None if after is None else int(after), patience_s)

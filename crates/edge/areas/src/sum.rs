@@ -58,10 +58,13 @@ impl<'a> Sum<'a> {
         self.parts.iter().copied().filter(|part| part.wh().is_none())
     }
 
-    /// The districts that keep it from being whole: its refused ones, and the first that are in no area.
+    /// The districts that keep it from being whole: its refused ones, the first that are in no area, and absent ones.
     pub fn missing(&self) -> impl Iterator<Item = &'a str> {
         let unplaced = self.unplaced.iter().copied().take(UNPLACED_NAMED_MAX);
-        self.refused().flat_map(|part| part.district.as_deref()).chain(unplaced)
+        self.refused()
+            .flat_map(|part| part.district.as_deref())
+            .chain(unplaced)
+            .chain(self.absent.iter().copied())
     }
 
     /// The sum of the totals that there are, which counts only their meters. It is refused if there are none.
@@ -74,11 +77,11 @@ impl<'a> Sum<'a> {
         Some(Statement::new(Some(&self.area.name), outcome, self.parts.iter().map(count).sum(), Vec::new()))
     }
 
-    /// The sum of all its districts. It is refused if any of them is, or if it may have more than the tree says.
+    /// The sum of all its districts. It is refused if any of them is, or if the tree and the roster differ.
     pub fn whole(&self) -> Option<Statement> {
         let outcome = match (self.refused().next(), self.partial()?) {
             (Some(refused), _) => refused.outcome,
-            (None, all) if self.unplaced.is_empty() => all.outcome,
+            (None, all) if self.unplaced.is_empty() && self.absent.is_empty() => all.outcome,
             (None, _) => Outcome::Refused { reason: Refusal::LowCoverage },
         };
         let count = self.parts.iter().map(|part| part.count()).sum();

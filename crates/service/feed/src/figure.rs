@@ -110,12 +110,7 @@ impl Judge<'_> {
             name: area.name.clone(),
             parent: area.parent.as_ref().map(|(_, name)| name.clone()),
             missing_districts,
-            missing: sum
-                .missing()
-                .chain(sum.absent.clone())
-                .take(MISSING_NAMED_MAX)
-                .map(String::from)
-                .collect(),
+            missing: sum.missing().take(MISSING_NAMED_MAX).map(String::from).collect(),
             ..figure
         }
     }

@@ -83,6 +83,28 @@ fn a_register_that_is_cut_at_a_lines_end_acquits_no_meter_and_a_whole_line_does(
     }
 }
 
+/// A folder in the file's place fails the write, as a full disk does.
+#[test]
+fn a_snapshot_of_the_register_that_could_not_be_written_is_written_once_it_can_be() {
+    let rows = String::from_iter((1..4).map(|it| row(it, "Harbour", it)));
+    let mut it = Deployment::found(&FOUR, rows.clone(), "--interval 2s --cutoff 2s --notice 6");
+    it.write("register.csv", rows);
+    FOUR.iter().for_each(|&operator| it.set(operator, "register = '../register.csv'"));
+    start(&mut it);
+    let (log, snapshot) = (it.path("logs/1"), it.path("op1/data/register-snapshot"));
+    eventually("the first snapshot", || snapshot.is_file());
+    it.kill_node((1, 0));
+    std::fs::remove_file(&snapshot).unwrap();
+    std::fs::create_dir(&snapshot).unwrap();
+    it.start_node((1, 0));
+    let failed = || std::fs::read_to_string(&log).unwrap().contains("register-snapshot: ");
+    eventually("the failure", || failed() && it.is_ready((1, 0)));
+    let later = it.next_interval() + 2;
+    eventually("the node to settle", || it.next_interval() > later);
+    std::fs::remove_dir(&snapshot).unwrap();
+    eventually("the snapshot", || snapshot.is_file());
+}
+
 /// Its lane for an interval before the removal may begin only now, and beside liars its count then decides.
 #[test]
 fn a_node_that_was_down_while_a_removal_took_effect_keeps_its_counts_for_the_intervals_before() {

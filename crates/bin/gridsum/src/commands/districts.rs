@@ -72,7 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     );
     let later = earlier.as_ref().map(|areas| areas.split_at(from).1.len());
     match earlier {
-        Some(areas) => plan = plan.after(areas, from),
+        Some(areas) => plan = plan.after(areas, from, args.from.is_some()),
         None => refuse_to_replace_history(&args.out.join("areas.csv"))?,
     }
     let rows = write(&plan, &args.out).with_context(|| format!("cannot write to {}", args.out.display()))?;
@@ -109,7 +109,7 @@ fn last_areas(args: &Args) -> anyhow::Result<Option<Areas>> {
 
 /// A first plan may be drawn again and again, but switches are in no export.
 fn refuse_to_replace_history(path: &Path) -> anyhow::Result<()> {
-    let is_dated = File::open(path).is_ok_and(|file| Areas::read(file).is_ok_and(|it| it.is_dated()));
+    let is_dated = path.exists() && read(path, |file, _| Areas::read(file))?.is_dated();
     anyhow::ensure!(
         !is_dated,
         "{} has dated rows, which a fresh plan would lose; give its districts' --roster, or another --out",

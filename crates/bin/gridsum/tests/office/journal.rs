@@ -549,3 +549,20 @@ fn a_journal_that_can_be_read_is_not_replaced_unless_it_can_be_marked_so() {
     std::fs::rename(town.path(JOURNAL), town.path("away")).unwrap();
     town.run(0, "new-journal second.journal");
 }
+
+#[test]
+fn a_damaged_journal_that_is_left_in_place_says_that_it_has_been_replaced() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let week = week(&town, 0);
+    town.send(&town.open_office(), [honest(&week, 1)]);
+    town.back_up("backup");
+    let mut bytes = std::fs::read(town.path(JOURNAL)).unwrap();
+    bytes[HEAD_BYTES + 8] ^= 1;
+    std::fs::write(town.path(JOURNAL), bytes).unwrap();
+    let office = town.start_office("");
+    town.eventually("the error", || town.log().contains("is damaged at byte 256"));
+    drop(office);
+    town.run(0, "new-journal second.journal");
+    town.restore(Some("backup"));
+    assert!(town.run(3, "export").1.contains("second.journal; give that as --journal"));
+}

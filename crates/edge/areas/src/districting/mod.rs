@@ -61,6 +61,8 @@ pub struct Plan<'a> {
     /// An earlier plan's areas, and when this one takes over.
     earlier: Option<(Areas, Timestamp)>,
     last_tree: Arc<Tree>,
+    /// Whether that time was named, so that it overrules later rows which say the same.
+    is_timed: bool,
 }
 
 impl<'a> Plan<'a> {
@@ -76,7 +78,16 @@ impl<'a> Plan<'a> {
             count <= DISTRICTS_MAX,
             "that makes {count} districts, and a roster holds {DISTRICTS_MAX}; give feeders in the column `transformer`"
         );
-        Ok(Self { network, sizes, names, district_of, places, earlier: None, last_tree: Arc::default() })
+        Ok(Self {
+            network,
+            sizes,
+            names,
+            district_of,
+            places,
+            earlier: None,
+            last_tree: Arc::default(),
+            is_timed: false,
+        })
     }
 
     /// Whether these areas can be an earlier plan's: they name one of the roster's districts.
@@ -87,8 +98,8 @@ impl<'a> Plan<'a> {
 
     /// Makes it hold from a moment on, and an earlier plan's areas until then. Feeders keep the names that they have
     /// there, since points, topics and series go by those.
-    pub fn after(self, areas: Areas, from: Timestamp) -> Self {
-        Self { last_tree: areas.at(from), earlier: Some((areas, from)), ..self }
+    pub fn after(self, areas: Areas, from: Timestamp, is_timed: bool) -> Self {
+        Self { is_timed, last_tree: areas.at(from), earlier: Some((areas, from)), ..self }
     }
 
     /// Writes each meter with its district, and with its class and keys if the export has those.

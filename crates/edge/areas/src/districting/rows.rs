@@ -32,9 +32,21 @@ impl Plan<'_> {
             next.insert(gridsum_sheet::composed(&self.names[at]), [feeder, substation, region, area]);
         }
         next.retain(|name, path| last.get(&**name).is_none_or(|row| path_of(row) != *path));
+        let planned = BTreeMap::from_iter(later.iter().rev().map(|row| (row.district.as_str(), row)));
+        next.retain(|name, path| {
+            self.is_timed || planned.get(&**name).is_none_or(|row| path_of(row) != *path)
+        });
 
         let mut added = Vec::new();
         for (name, &path) in &next {
+            if let Some(row) =
+                planned.get(&**name).filter(|row| path == Path::default() && !row.areas.is_empty())
+            {
+                bail!(
+                    "line {} of the last areas.csv is for {name:?}, which this plan ends; delete that row",
+                    row.line
+                );
+            }
             if let Some(row) = last.get(&**name).filter(|row| row.from == from) {
                 bail!(
                     "line {} of the last areas.csv puts {name:?} elsewhere at that very time; \

@@ -19,6 +19,7 @@ use gridsum_protocol::list::{List, Listed};
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, Slice};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
@@ -32,6 +33,8 @@ const RETRY_MS: u64 = 1_000;
 const PIECE_RETRY_MS: u64 = 5_000;
 /// How long a worker's own round has to produce the list, before a peer is asked for it.
 const OWN_LIST_MS: u64 = 3_000;
+/// The least and the most that a peer is given for a piece of a list.
+const LIST_PATIENCE_MS: RangeInclusive<u64> = 2_000..=32_000;
 /// How often the log may say that protocols or committee files differ. This is limited because a liar can cause that
 /// message at will.
 const COMPLAINT_MS: u64 = 60_000;
@@ -49,7 +52,28 @@ pub(crate) struct CatchUp<E: Runtime> {
     /// Published intervals without a list, each with when to ask for it next, and how often that has been done.
     missing_lists: BTreeMap<Interval, (MonotonicMs, usize)>,
     download: Option<ListDownload>,
+    patience: Patience,
     complained_ms: Option<MonotonicMs>,
+}
+
+/// How long a piece of a list is waited for. It grows only once more peers have been too slow than can be lying.
+struct Patience {
+    ms: u64,
+    lapses: usize,
+}
+
+impl Patience {
+    fn note_lapse(&mut self, witnesses: usize) {
+        self.lapses += 1;
+        if self.lapses >= witnesses {
+            *self = Self { ms: (2 * self.ms).min(*LIST_PATIENCE_MS.end()), lapses: 0 };
+        }
+    }
+
+    /// `took_ms` is the time of its last piece.
+    fn note_list(&mut self, took_ms: u64) {
+        *self = Self { ms: (3 * took_ms).clamp(*LIST_PATIENCE_MS.start(), self.ms), lapses: 0 };
+    }
 }
 
 struct ListDownload {
@@ -81,6 +105,7 @@ impl<E: Runtime> CatchUp<E> {
             partial,
             missing_lists,
             download,
+            patience: Patience { ms: *LIST_PATIENCE_MS.start(), lapses: 0 },
             complained_ms,
         }
     }
@@ -187,7 +212,12 @@ impl<E: Runtime> CatchUp<E> {
                         && download.entries.len() == after as usize
                 };
                 let mut download = self.download.take_if(expected).ok_or(DropReason::Unneeded)?;
+                let took_ms = self.services.monotonic_ms().abs_diff(download.asked_ms);
                 let outcome = download.add(counts, entries).and_then(|()| self.continue_download(download));
+                // A liar's quick answer must not shorten the wait for the others, and only a whole list is checked.
+                if self.services.archive.has_list(interval) {
+                    self.patience.note_list(took_ms);
+                }
                 self.ask_for_list().await;
                 outcome?;
             }
@@ -267,7 +297,10 @@ impl<E: Runtime> CatchUp<E> {
     /// failed to supply goes behind the others.
     async fn ask_for_list(&mut self) {
         let (services, membership, now) = (&self.services, &self.membership, self.services.monotonic_ms());
-        self.download.take_if(|download| now.abs_diff(download.asked_ms) >= 2 * RETRY_MS);
+        let witnesses = membership.committee_at(services.archive.front()).threshold().witnesses();
+        if self.download.take_if(|download| now.abs_diff(download.asked_ms) >= self.patience.ms).is_some() {
+            self.patience.note_lapse(witnesses);
+        }
         let kept = services.archive.lists_to_keep(&services.retention);
         let served = |interval| membership.place_in(&membership.committee_at(interval)).is_some();
         let due = |interval| {
@@ -279,7 +312,6 @@ impl<E: Runtime> CatchUp<E> {
             .collect();
         // A list that cannot be written stays in memory, so no more are fetched while the disk refuses writes.
         let can_store = services.archive_alarm.failure().is_none();
-        let witnesses = membership.committee_at(services.archive.front()).threshold().witnesses();
         let next = self
             .missing_lists
             .iter_mut()

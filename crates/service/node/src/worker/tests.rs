@@ -177,15 +177,7 @@ fn requests_that_wait_to_be_served_hold_up_no_heartbeat_and_their_repeats_do_not
         let mut peer = Prober::new(context).await;
         let requests = (0..500).map(|interval| ArchiveMessage::WantList { interval, after: 0 });
         requests.cycle().take(2_000).for_each(|request| peer.send(Envelope::Archive(request)));
-        peer.send(Envelope::Archive(ArchiveMessage::Holdings {
-            lacks_lists: Vec::new(),
-            below: 0,
-            others: Vec::new(),
-            now_ms: peer.worker.now(),
-            trusted_ms: None,
-            committee: Hash::default(),
-            time: None,
-        }));
+        peer.send(peer.holdings(0));
         peer.wait(100).await;
         let served = |peer: &Prober| peer.worker.metrics().drops(DropReason::Unanswerable);
         assert!(peer.worker.status().peers[0].up && served(&peer) < 500);
@@ -194,6 +186,27 @@ fn requests_that_wait_to_be_served_hold_up_no_heartbeat_and_their_repeats_do_not
         peer.send(Envelope::Archive(ArchiveMessage::WantList { interval: 0, after: 0 }));
         peer.wait(100).await;
         assert_eq!(served(&peer), 501, "one that has been served may be asked again");
+    });
+}
+
+/// Each of three peers has the list, and answers a request after 2.6 s.
+#[test]
+fn a_list_is_taken_from_peers_that_are_over_a_second_away() {
+    Runner::default().start(async |context| {
+        let mut peer = Prober::new(context).await;
+        let keys = Vec::from_iter(neighbours(&peer.seat.committee, peer.seat.me).map(|it| it.1.link_key));
+        peer.worker.archive().add_totals(unsigned_totals());
+        let mut on_their_way = std::collections::VecDeque::from(vec![Vec::new(); 13]);
+        for _ in 0..300 {
+            let heartbeat = peer.holdings(1).encode();
+            keys.iter().for_each(|&key| peer.inbox.deliver(key, heartbeat.clone()));
+            on_their_way.push_back(std::mem::take(&mut *peer.junk.1.lock()));
+            for key in on_their_way.pop_front().unwrap() {
+                peer.inbox.deliver(key, list_piece(1).encode());
+            }
+            peer.wait(200).await;
+        }
+        assert!(peer.worker.archive().has_list(0));
     });
 }
 
@@ -259,12 +272,16 @@ fn the_links_are_told_of_junk_and_not_of_what_an_honest_peer_may_send_in_vain() 
     });
 }
 
-/// Links that only note the junk that they are told of.
+/// Links that only note the junk that they are told of, and who is asked for a list.
 #[derive(Default)]
-struct JunkLog(parking_lot::Mutex<Vec<(PublicKey, usize)>>);
+struct JunkLog(parking_lot::Mutex<Vec<(PublicKey, usize)>>, parking_lot::Mutex<Vec<PublicKey>>);
 
 impl Transport for JunkLog {
-    fn send(&self, _: &[PublicKey], _: Bytes, _: bool) {}
+    fn send(&self, to: &[PublicKey], bytes: Bytes, _: bool) {
+        if let Ok(Envelope::Archive(ArchiveMessage::WantList { .. })) = Envelope::decode(&bytes) {
+            self.1.lock().extend(to);
+        }
+    }
 
     fn note_junk(&self, peer: &PublicKey, bytes: usize) {
         self.0.lock().push((*peer, bytes));
@@ -323,20 +340,24 @@ impl Prober {
         self.context.sleep(Duration::from_millis(ms)).await;
     }
 
+    /// A heartbeat of a peer that has every interval below this one.
+    fn holdings(&self, below: u64) -> Envelope {
+        Envelope::Archive(ArchiveMessage::Holdings {
+            lacks_lists: Vec::new(),
+            below,
+            others: Vec::new(),
+            now_ms: self.worker.now(),
+            trusted_ms: None,
+            committee: Hash::default(),
+            time: None,
+        })
+    }
+
     /// The worker gives its own round three seconds to make the list, and then asks.
     async fn serve_a_wrong_list(&mut self) {
         self.worker.archive().add_totals(unsigned_totals());
         for _ in 0..4 {
-            let (now_ms, committee) = (self.worker.now(), Hash::default());
-            self.send(Envelope::Archive(ArchiveMessage::Holdings {
-                lacks_lists: Vec::new(),
-                below: 1,
-                others: Vec::new(),
-                now_ms,
-                trusted_ms: None,
-                committee,
-                time: None,
-            }));
+            self.send(self.holdings(1));
             self.wait(1_000).await;
         }
         self.send(list_piece(2));

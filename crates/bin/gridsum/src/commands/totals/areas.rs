@@ -53,8 +53,9 @@ pub fn refusals(sum: &Sum<'_>) -> String {
     });
     let unplaced =
         sum.unplaced.iter().map(|name| format!("{} is in no area of --areas", printable(Some(name))));
-    let named = Vec::from_iter(refused.chain(unplaced).take(NAMED_MAX)).join("; ");
-    match (sum.refused().count() + sum.unplaced.len()).saturating_sub(NAMED_MAX) {
+    let absent = sum.absent.iter().map(|name| format!("{} is not in the roster", printable(Some(name))));
+    let named = Vec::from_iter(refused.chain(unplaced).chain(absent).take(NAMED_MAX)).join("; ");
+    match (sum.refused().count() + sum.unplaced.len() + sum.absent.len()).saturating_sub(NAMED_MAX) {
         0 => named,
         more => format!("{named}; and {more} more, which --csv names"),
     }

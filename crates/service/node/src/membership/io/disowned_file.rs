@@ -150,11 +150,14 @@ pub(crate) fn read_snapshot(data_dir: &Path) -> Option<(Snapshot, ByTerm)> {
 }
 
 /// If it cannot be written, the last one goes. A restart would otherwise take that for the newest, and forget a mass.
-pub(crate) fn write_snapshot(data_dir: &Path, snapshot: &Snapshot, given: &ByTerm) {
+/// Returns whether it is written.
+pub(crate) fn write_snapshot(data_dir: &Path, snapshot: &Snapshot, given: &ByTerm) -> bool {
     let path = data_dir.join(SNAPSHOT_NAME);
-    if !write(&path, Some(&seal(SNAPSHOT_TAG, &(snapshot, given)))) {
+    let is_written = write(&path, Some(&seal(SNAPSHOT_TAG, &(snapshot, given))));
+    if !is_written {
         write(&path, None);
     }
+    is_written
 }
 
 /// Lists the meters that a check has found, one on each line. There is no list if it has found none.

@@ -23,6 +23,8 @@ use tokio::sync::{oneshot, watch};
 const PERIOD: Duration = Duration::from_millis(50);
 /// How long after the first roster could not be read it is tried again.
 const RETRY: Duration = Duration::from_secs(2);
+/// The same for a snapshot that could not be written, which may have many megabytes.
+const WRITE_RETRY: Duration = Duration::from_secs(10);
 /// A worker that is behind asks about a mass only once it has got no further for this long.
 const STALL: Duration = Duration::from_secs(10);
 
@@ -46,6 +48,8 @@ pub(crate) struct Disowner {
     /// The end of the history when the snapshot was last held against it.
     checked: Option<Hash>,
     failed: Option<Instant>,
+    /// When the snapshot could not be written, unless it has been since.
+    unwritten: Option<Instant>,
     /// What the worker was last told by, unless the snapshot has changed since.
     told: Option<(Interval, bool)>,
     /// The first interval whose totals the worker lacks, and since when.
@@ -100,6 +104,7 @@ impl Disowner {
             given: ByTerm::new(),
             checked: None,
             failed: None,
+            unwritten: None,
             told: None,
             lacks: (0, Instant::now()),
             has_asked: false,
@@ -164,8 +169,9 @@ impl Disowner {
         if snapshot.seen.is_none() && *is_caught_up {
             (snapshot.seen, is_changed) = (Some(place.sequence), true);
         }
-        if is_changed {
-            disowned_file::write_snapshot(&self.data_dir, &snapshot, &self.given);
+        if is_changed || self.unwritten.is_some_and(|it| it.elapsed() >= WRITE_RETRY) {
+            let is_written = disowned_file::write_snapshot(&self.data_dir, &snapshot, &self.given);
+            self.unwritten = (!is_written).then(Instant::now);
         }
         self.snapshot = Some(snapshot);
     }

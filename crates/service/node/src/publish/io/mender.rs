@@ -23,7 +23,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// The wait after a failure doubles up to this.
 const RETRY_MAX: Duration = Duration::from_secs(60);
 /// How long a peer has to say how long its copy is, and to send a piece.
-const OFFER_PATIENCE: Duration = Duration::from_secs(3);
+const OFFER_PATIENCE: Duration = Duration::from_secs(5);
 const PIECE_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) async fn run(context: &Context, shared: &Shared) {

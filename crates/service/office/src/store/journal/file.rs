@@ -152,13 +152,13 @@ impl Head {
 
 /// The frame at a position, which must end by `limit`, and the position after it.
 fn frame(file: &File, at: Position, limit: u64) -> Result<(Vec<u8>, Position), Fault> {
-    let mut length = [0; LENGTH_BYTES];
-    file.read_exact_at(&mut length, at.bytes)?;
+    let (mut length, bad_sector) = ([0; LENGTH_BYTES], |_| Fault::Damaged(at.bytes));
+    file.read_exact_at(&mut length, at.bytes).map_err(bad_sector)?;
     let (from, length) = (at.bytes + LENGTH_BYTES as u64, u32::from_le_bytes(length) as usize);
     if from + (length + HASH_BYTES) as u64 > limit {
         return Err(Fault::Damaged(at.bytes));
     }
-    let mut bytes = read(file, from, length + HASH_BYTES)?;
+    let mut bytes = read(file, from, length + HASH_BYTES).map_err(bad_sector)?;
     let (hash, next) = (bytes.split_off(length), at.after(&bytes));
     if hash == next.hash.0 { Ok((bytes, next)) } else { Err(Fault::Damaged(at.bytes)) }
 }
@@ -166,4 +166,17 @@ fn frame(file: &File, at: Position, limit: u64) -> Result<(Vec<u8>, Position), F
 fn read(file: &File, from: u64, length: usize) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; length];
     file.read_exact_at(&mut bytes, from).map(|()| bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A file that is open only for writing fails each read, as a bad sector does.
+    #[test]
+    fn a_frame_that_cannot_be_read_is_damage() {
+        let file = File::options().write(true).open("/dev/null").unwrap();
+        let at = Position { bytes: 300, hash: Hash::default() };
+        assert!(matches!(frame(&file, at, 1000), Err(Fault::Damaged(300))));
+    }
 }

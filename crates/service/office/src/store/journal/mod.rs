@@ -147,7 +147,7 @@ impl Store {
     /// Writes a journal from the database, in place of one that is lost. It replaces no file.
     pub async fn new_journal(mut self, path: &Path) -> anyhow::Result<()> {
         // A journal that can still be read may have what the database lacks.
-        let has_old = is_usable(self.catch_up().await)? && self.setting(MARK).await?.is_some();
+        let has_old = is_usable(self.level().await.map(drop))? && self.setting(MARK).await?.is_some();
         let (path, deployment) = (resolved(path)?, self.deployment().await?.parse()?);
         let old = Mark::decode(self.setting(MARK).await?)?;
         let (generation, begun_ms) = old.map_or((0, 0), |mark| (mark.generation, mark.begun_ms));
@@ -159,7 +159,7 @@ impl Store {
         }
         if has_old {
             // Older backups name the old journal, and must not take it for whole.
-            let (mut writer, successor) = (self.level_writer().await?, path.display().to_string());
+            let (mut writer, successor) = (self.level().await?, path.display().to_string());
             writer.record(Entry::Replaced(successor.clone()));
             if let Some(appender) = &mut writer.appender {
                 appender.mark.successor = Some(successor);
@@ -250,6 +250,13 @@ impl Store {
 
     /// A writer on a level database, which may [record](Writer::record) entries.
     pub(crate) async fn level_writer(&self) -> anyhow::Result<Writer> {
+        let writer = self.level().await?;
+        writer.appender.iter().try_for_each(|it| it.mark.check_sound(&it.file))?;
+        Ok(writer)
+    }
+
+    /// The same, though an earlier part of the journal is damaged.
+    async fn level(&self) -> anyhow::Result<Writer> {
         loop {
             let mut writer = self.writer().await?;
             match writer.standing().await? {
@@ -268,7 +275,6 @@ impl Store {
                     writer.appender = Some(Appender { file, mark, entries });
                 }
                 Standing::Known(file, _, mark) => {
-                    mark.check_sound(&file)?;
                     writer.appender = Some(Appender { file, mark, entries: Vec::new() });
                     return Ok(writer);
                 }
