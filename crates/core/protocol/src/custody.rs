@@ -20,7 +20,7 @@ pub type CustodyTicket = [u8; 4];
 /// What an operator says of itself beside its custody. One operator may lie, so only what `f + 1` say is believed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Outlook {
-    /// About how long its ack will take, up to [`Self::BACKLOG_S_MAX`].
+    /// About how long its ack will take, up to [`Self::BACKLOG_S_MAX`], or that it is [crowded](crate::crowding).
     pub backlog_s: u8,
     /// Its clock has passed the interval's opening by at least so many seconds.
     pub second: u8,

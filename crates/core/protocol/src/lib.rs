@@ -60,6 +60,7 @@ pub mod committee_chain;
 #[cfg(feature = "std")]
 pub mod compact;
 pub mod cover;
+pub mod crowding;
 pub mod custody;
 pub mod datagram;
 #[cfg(feature = "std")]

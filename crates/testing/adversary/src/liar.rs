@@ -168,7 +168,14 @@ impl FaultHook for Liar {
     fn outlook(&self, truth: Outlook) -> Outlook {
         let mut state = self.state.lock();
         let opened = state.opened;
-        state.active(opened).map_or(truth, |_| relaying::false_outlook(truth))
+        let lying = state.active(opened).filter(|it| !it.attack.has_own_relay());
+        lying.map_or(truth, |_| relaying::false_outlook(truth))
+    }
+
+    fn crowding(&self, truth: bool) -> bool {
+        let mut state = self.state.lock();
+        let opened = state.opened;
+        state.active(opened).map_or(truth, |it| it.attack.crowding(truth))
     }
 
     fn arrivals(&self, interval: Interval, arrivals: &[Arrival]) -> Vec<(u16, Answer)> {
@@ -185,6 +192,7 @@ impl Active {
     fn outbound(&mut self, to: Operator, truth: &Envelope) -> bool {
         let told = match truth {
             Envelope::Round(interval, message) => self.retell(*interval, to, message),
+            other if self.attack.has_own_relay() => vec![other.clone()],
             Envelope::Relay(RelayMessage::Forward(forward)) => {
                 relaying::forward(&mut self.plot, to, forward);
                 return false;
@@ -259,7 +267,7 @@ impl Active {
         let plot = &mut self.plot;
         plot.observe(from, envelope);
         let is_withheld = matches!(envelope, Envelope::Relay(message) if relaying::is_withheld(message));
-        if is_withheld || !self.attack.inbound(plot, from, envelope) {
+        if (is_withheld && !self.attack.has_own_relay()) || !self.attack.inbound(plot, from, envelope) {
             return false;
         }
         let Envelope::Round(interval, request) = envelope else { return true };

@@ -72,6 +72,15 @@ fn two_lying_relays_and_a_lossy_path_keep_no_reading_out() {
 }
 
 #[test]
+fn nor_do_relays_that_say_that_they_are_crowded_and_forward_to_one_honest_operator() {
+    let played = Played::generate("--meters 200 --dying 0 --interval-s 30 --cutoff-s 20")
+        .with_faults(&["kind = 'lie'; strategy = 'funnel'; nodes = [4, 6]; at_s = -0.5"]);
+    played.run("--relayed").check().assert_exact();
+    played.assert_lies_were_heard();
+    assert!(datagrams(&played, "resends") > 0);
+}
+
+#[test]
 fn relayed_meters_are_counted_across_a_partition_that_spans_the_cutoff() {
     let played = Played::generate(ROOM_TO_RELAY)
         .with_faults(&["kind = 'partition'; nodes = [1, 2, 3]; at_s = -0.5; until_s = 17"]);

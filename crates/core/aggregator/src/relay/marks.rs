@@ -4,7 +4,7 @@ use super::FOLLOW_UP;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Operator, UnixMs};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 /// A worker relays for one meter once in this many seconds, on average. That is also how long it keeps a request, so a
 /// hacked meter can have at most two in its memory, besides the one that brought its report. An honest meter tries all other
@@ -32,6 +32,7 @@ pub struct RelayMarks {
     accounts: Vec<AtomicU64>,
     /// How many marks have [`NOTED`].
     noted: AtomicU64,
+    is_crowded: AtomicBool,
 }
 
 impl RelayMarks {
@@ -41,6 +42,7 @@ impl RelayMarks {
             marks: (0..meters).map(|_| AtomicU32::default()).collect(),
             accounts: (0..meters).map(|_| AtomicU64::default()).collect(),
             noted: AtomicU64::default(),
+            is_crowded: AtomicBool::default(),
         }
     }
 
@@ -105,6 +107,15 @@ impl RelayMarks {
     /// How many meters have.
     pub fn noted(&self) -> u64 {
         self.noted.load(Relaxed)
+    }
+
+    pub(super) fn note_crowded(&self, is_crowded: bool) {
+        self.is_crowded.store(is_crowded, Relaxed);
+    }
+
+    /// Whether the round is [crowded](gridsum_protocol::crowding), or was at its cutoff.
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded.load(Relaxed)
     }
 
     /// Notes that a report of the meter is certified.

@@ -68,7 +68,7 @@ impl<A: Copy> Question<A> {
     }
 
     /// Whether it is a *probe*: a poll without padding, by which a meter asks whether it need send its report again.
-    fn is_probe(&self) -> bool {
+    pub fn is_probe(&self) -> bool {
         self.caller.bytes_left() <= PROBE_BYTES_MAX
     }
 
@@ -82,7 +82,7 @@ impl<A: Copy> Question<A> {
     }
 
     fn notice_response(&self, word: Word, wait_ms: u16) -> Response {
-        let notice = word.notice();
+        let (notice, wait_ms) = (word.notice(), word.wait_ms(wait_ms));
         match self.key {
             Some(key) => Response::Notice {
                 notice,

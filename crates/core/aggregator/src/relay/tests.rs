@@ -16,7 +16,7 @@ use gridsum_protocol::{Hash, Threshold, coap};
 use rand::SeedableRng;
 use std::time::{Duration, UNIX_EPOCH};
 
-/// Only this interval has a round, and so has its reports forwarded.
+/// Only this interval and the next have rounds, and so have their reports forwarded.
 const WITH_ROUND: Interval = 5;
 
 struct Town {
@@ -28,6 +28,8 @@ struct Town {
     now: UnixMs,
     /// The slots from this one on are in a backlog.
     verified: Slot,
+    /// Of [`WITH_ROUND`], and of the interval after it.
+    marks: [Arc<RelayMarks>; 2],
 }
 
 struct HoldsAll;
@@ -48,7 +50,7 @@ impl Host for Town {
     }
 
     fn marks(&self, interval: Interval) -> Option<Arc<RelayMarks>> {
-        (interval == WITH_ROUND).then(|| RelayMarks::new(1).into())
+        self.marks.get(interval.checked_sub(WITH_ROUND)? as usize).cloned()
     }
 
     fn backlog_ms(&self, _: Interval) -> u64 {
@@ -71,7 +73,17 @@ impl Town {
         let meter = Relayed::new(committee.clone(), parcel.clone(), dealer.ticket_keys(), *b"abcd", now, now);
         // A meter that is told of a link does not pad its envelopes.
         let meter = meter.on_link(Some(SharedLink { kbit_s: 1_000, meters: 1 }));
-        Self { rehearsal, committee, meter, parcel, keys: dealer.ticket_keys().into(), now, verified: 0 }
+        let marks = [(); 2].map(|()| RelayMarks::new(1).into());
+        Self {
+            rehearsal,
+            committee,
+            meter,
+            parcel,
+            keys: dealer.ticket_keys().into(),
+            now,
+            verified: 0,
+            marks,
+        }
     }
 
     /// The meter's next relay puts its request first in a full group. After a second, each operator in turn gives a verdict
@@ -581,4 +593,101 @@ fn links_that_are_too_slow_carry_the_same_reports_to_all_in_time_and_the_rest_af
         waits.values().skip(1_000).filter(|it| it.iter().all(|&ms| ms < 1_500)).count()
     });
     assert!(two == 0 && three > 300, "{two} and {three} of the last thousand groups");
+}
+
+/// How a peer takes its forwards.
+#[derive(Clone, Copy)]
+enum Peer {
+    Dead,
+    /// It confirms each after so many milliseconds.
+    Away(u64),
+    /// It is a second away, and its stream stalls for two more now and then.
+    Stuttering,
+    /// It confirms one in every 200 ms, which is a third of what comes.
+    Full,
+}
+
+/// What a relay did in 40 s.
+#[derive(Default)]
+struct Crowd {
+    /// For each of the two rounds, the whole seconds at which it was crowded.
+    seconds: [Vec<u64>; 2],
+    /// The longest that a group had waited when it was sent to the last peer.
+    waited_ms: u64,
+}
+
+/// Reports come for so long, for the round of this index. The first round's cutoff is at `cutoff_ms`.
+fn play_crowd(peers: [Peer; 6], burst_ms: u64, round: u64, cutoff_ms: u64) -> Crowd {
+    let (town, mut crowd) = (Town::new(7), Crowd::default());
+    let mut relay = Relay::new(town.link_key(1), 0, 0);
+    let zero = town.committee.schedule().cutoff(WITH_ROUND) - cutoff_ms;
+    let mut unconfirmed = vec![std::collections::VecDeque::new(); 7];
+    let (interval, report) = (WITH_ROUND + round, Some((0, Bytes::from(vec![0; 300]))));
+    for now_ms in (100..=40_000).step_by(100) {
+        let meters = if peers.iter().any(|it| matches!(it, Peer::Full)) { 192 } else { 16 };
+        let with_report = |meter| RelayRequest { interval, report: report.clone(), ..request(meter, 0) };
+        relay.take_requests((0..meters).filter(|_| now_ms <= burst_ms).map(with_report).collect());
+        for (to, forward) in relay.forward(&town, now_ms) {
+            let Recipient::Peer(key) = to else { continue };
+            let peer = counterpart(&town.committee, 0, key).unwrap();
+            unconfirmed[peer.index()].push_back((now_ms, forward.number));
+            for serial in forward.groups.iter().filter_map(|it| it.serial).filter(|_| peer == Operator(7)) {
+                crowd.waited_ms = crowd.waited_ms.max(now_ms - relay.groups[&serial].since_ms);
+            }
+        }
+        for ((operator, peer), sent) in (2..).zip(peers).zip(&mut unconfirmed[1..]) {
+            let count = match peer {
+                Peer::Dead => 0,
+                Peer::Away(ms) => sent.partition_point(|(at_ms, _)| at_ms + ms <= now_ms),
+                Peer::Stuttering if now_ms % 10_000 < 7_000 => {
+                    sent.partition_point(|it| it.0 + 1_000 <= now_ms)
+                }
+                Peer::Stuttering => sent.partition_point(|it| it.0 + 2_900 <= now_ms),
+                Peer::Full => sent.len().min(usize::from(now_ms % 200 == 0)),
+            };
+            sent.drain(..count).for_each(|(_, it)| relay.take_received(town.link_key(operator), it, now_ms));
+        }
+        relay.respond(&town, now_ms, zero + now_ms);
+        for (seconds, marks) in crowd.seconds.iter_mut().zip(&town.marks) {
+            seconds.extend((marks.is_crowded() && now_ms % 1_000 == 0).then_some(now_ms / 1_000));
+        }
+    }
+    crowd
+}
+
+#[test]
+fn a_round_is_crowded_while_four_peers_are_behind_whatever_the_other_two_do() {
+    use Peer::*;
+    for other in [Dead, Away(0), Full] {
+        let [seconds, later] = play_crowd([other, other, Full, Full, Full, Full], 1_200, 0, 60_000).seconds;
+        assert!(seconds[0] <= 3 && seconds.len() <= 5 && later.is_empty(), "{seconds:?}");
+    }
+}
+
+#[test]
+fn a_crowded_relay_gives_up_forwards_that_are_too_late_and_its_round_then_stays_crowded() {
+    let Crowd { seconds: [seconds, _], waited_ms } = play_crowd([Peer::Full; 6], 10_000, 0, 60_000);
+    assert!(seconds[0] <= 3 && seconds.iter().copied().eq(seconds[0]..=40), "{seconds:?}");
+    assert!(waited_ms <= 3_500, "{waited_ms} ms");
+}
+
+#[test]
+fn dead_distant_and_lying_peers_do_not_crowd_a_round_and_nor_does_a_partition() {
+    use Peer::*;
+    for peers in [
+        [Dead, Dead, Away(1_200), Away(0), Away(0), Away(0)],
+        [Full, Full, Away(1_200), Away(0), Away(0), Away(0)],
+        [Full, Full, Full, Dead, Dead, Dead],
+        [Stuttering; 6],
+        [Dead; 6],
+    ] {
+        assert!(play_crowd(peers, 10_000, 0, 60_000).seconds.iter().all(Vec::is_empty));
+    }
+}
+
+#[test]
+fn a_round_that_is_crowded_at_its_cutoff_stays_so_and_a_later_round_s_crowding_marks_no_other() {
+    assert_eq!(play_crowd([Peer::Full; 6], 1_200, 0, 3_000).seconds[0].last(), Some(&40));
+    let [earlier, later] = play_crowd([Peer::Full; 6], 10_000, 1, 8_000).seconds;
+    assert!(earlier.is_empty() && !later.is_empty());
 }

@@ -22,7 +22,7 @@ impl<S: Storage> Device<S> {
         let now = self.now;
         let unheld = self.transmission.as_ref().filter(|it| now <= it.cutoff() && !it.is_admitted());
         let is_at_risk = unheld.is_some_and(|it| it.cutoff() <= now + LAST_TRIES_MS);
-        let is_slow = unheld.is_some_and(|it| it.began() + SLOW_REPORT_MS <= now);
+        let is_slow = unheld.is_some_and(|it| it.began() + SLOW_REPORT_MS <= now && !it.has_met_crowding());
         if self.crowding.presumed_until <= now
             && (is_slow || self.handover_poller.has_failed_widely() || self.time_poller.is_protracted)
         {

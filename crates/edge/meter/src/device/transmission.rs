@@ -187,6 +187,11 @@ impl Transmission {
         self.relayed.as_ref().is_some_and(|(_, it)| it.direct().holders().len() >= witnesses)
     }
 
+    /// Whether operators have said that they are crowded.
+    pub fn has_met_crowding(&self) -> bool {
+        self.relayed.as_ref().is_some_and(|(_, it)| it.has_met_crowding())
+    }
+
     /// What operators have said beside their custody, each once.
     pub fn outlooks(&self) -> &[Outlook] {
         self.relayed.as_ref().map_or(&[], |(_, it)| &it.direct().outlooks)

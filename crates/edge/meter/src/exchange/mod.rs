@@ -6,6 +6,7 @@
 //!
 //! Each can be told of a [`SharedLink`], and then leaves room on it for the other meters.
 
+mod crowding;
 mod direct;
 mod link;
 mod relayed;

@@ -5,6 +5,7 @@ use crate::world::{INTERVAL_MS, World, close};
 use gridsum_meter::exchange::SharedLink;
 use gridsum_meter::{Config, Dealer, Device, Event, Meter, MeterSecret, Network, Sample};
 use gridsum_protocol::answer::Notice;
+use gridsum_protocol::crowding::CROWDED_WAIT_MS;
 use gridsum_protocol::datagram::{Relay, Request, Response};
 use gridsum_protocol::note::Note;
 use gridsum_protocol::roster::Class;
@@ -395,4 +396,51 @@ fn a_timetable_with_no_quiet_time_loses_nothing_to_a_handover() {
         let Outcome { lost, .. } = play(Case { link, timetable_ms, last: LAST - 1, seed, ..TENTH });
         assert!(lost.is_empty(), "known issue: mesh-without-quiet-time, {lost:?}");
     }
+}
+
+/// Whether a meter that was told of no link asks for notes in the next interval, once operators have held its report up for ten
+/// seconds and stated this wait.
+fn takes_notes_after(wait_ms: u16) -> bool {
+    let world = World::with_window(CUTOFF_MS, 96_000);
+    let mut home = Home::new(&world, None, &mut StdRng::seed_from_u64(0));
+    let dealer =
+        Dealer::alone(7, Class::Household, MeterSecret::from_bytes(home.secret), &world.trusted()).unwrap();
+    let (mut began, mut takes_notes) = (None, false);
+    for interval in [1, 2] {
+        let mut now = close(interval);
+        home.device.meter().post(now, interval, 420).unwrap();
+        while now < close(interval) + CUTOFF_MS {
+            while let Some(sent) = home.device.poll_transmit(now).unwrap() {
+                let ((caller, request), port) = (coap::read_request(&sent.datagram).unwrap(), sent.to.port);
+                takes_notes |=
+                    interval == 2 && matches!(request, Request::Relay(Relay { wants_note: true, .. }));
+                let asked = match &request {
+                    Request::Relay(Relay { credential, subject, .. })
+                    | Request::Poll(credential, subject) => Some((credential.counter, subject.id)),
+                    Request::Report(credential, report) => Some((credential.counter, report.id())),
+                    _ => None,
+                };
+                let response = match asked.filter(|_| now < *began.get_or_insert(now) + 10_000) {
+                    Some((counter, id)) => {
+                        let (key, notice) = (dealer.ticket_keys()[usize::from(port) - 1], Notice::Missing);
+                        Response::Notice {
+                            notice,
+                            wait_ms,
+                            tag: key.notice_tag(&id, counter, notice, wait_ms),
+                        }
+                    }
+                    None => home.answer(&world, port, now, &request),
+                };
+                home.device.handle_datagram(now, now, &world.respond(&caller, &response).unwrap()).unwrap();
+            }
+            now = home.device.poll_timeout().max(now + 1);
+        }
+    }
+    assert_eq!(home.counted, [1, 2].into());
+    takes_notes
+}
+
+#[test]
+fn a_report_that_crowded_operators_hold_up_is_no_sign_of_a_full_link() {
+    assert_eq!([CROWDED_WAIT_MS - 1, CROWDED_WAIT_MS].map(takes_notes_after), [true, false]);
 }

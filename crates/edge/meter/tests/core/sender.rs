@@ -145,7 +145,6 @@ fn the_same_in_many_more_lives() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: last-resort-spins")]
 fn it_rests_if_a_first_holder_is_heard_during_an_early_last_resort() {
-    assert!(std::panic::catch_unwind(|| live(520_490)).is_ok(), "known issue: last-resort-spins");
+    live(520_490);
 }

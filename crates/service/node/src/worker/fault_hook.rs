@@ -44,6 +44,11 @@ pub trait FaultHook: Send + Sync + 'static {
         truth
     }
 
+    /// Whether the worker is to tell meters that it is crowded.
+    fn crowding(&self, truth: bool) -> bool {
+        truth
+    }
+
     /// Whether the worker starts no job, as if its cores had an endless backlog.
     fn is_overloaded(&self) -> bool {
         false

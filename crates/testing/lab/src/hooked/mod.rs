@@ -98,6 +98,10 @@ impl FaultHook for Actor {
         self.liar.outlook(truth)
     }
 
+    fn crowding(&self, truth: bool) -> bool {
+        self.liar.crowding(truth)
+    }
+
     fn is_overloaded(&self) -> bool {
         self.overload.exists()
     }

@@ -4,12 +4,14 @@ use super::{OPEN, PAST, Rig, play};
 use crate::ingress::{AnswerSink, Submission};
 use crate::peers::{DropReason, Envelope};
 use bytes::Bytes;
+use gridsum_aggregator::relay::Word;
 use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, GroupSignature, RelayMessage};
 use gridsum_aggregator::{Phase, Progress, Relaying};
 use gridsum_crypto::dealing;
 use gridsum_meter::exchange::Relayed;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::answer::{Answer, Group, Notice, Verdict};
+use gridsum_protocol::crowding::{CROWDED_BACKLOG_S, CROWDED_WAIT_MS};
 use gridsum_protocol::custody::PADDED_BYTES;
 use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject, poll_digest};
 use gridsum_protocol::keys::Signature;
@@ -81,6 +83,38 @@ impl Rig {
             counters: Default::default(),
         };
         self.admission.note_progress(&progress, 0, time_of_day, 8);
+    }
+
+    /// Relays three meters' reports. Every peer confirms the first at once, and the second as late as if its link were full.
+    async fn become_crowded(&mut self) {
+        for (meters, number, pause_ms) in [(4..5, 1, 0), (5..7, 2, 1_500)] {
+            for meter in meters {
+                let (parcel, keys) =
+                    (self.meters[meter].parcel(OPEN, 1).unwrap(), self.meters[meter].ticket_keys());
+                self.send(
+                    meter,
+                    &coap::observe(1, b"token", Request::envelope(&parcel, keys, Operator(1), 1)),
+                    1,
+                );
+                self.wait(150).await;
+            }
+            self.wait(pause_ms).await;
+            for peer in 2..=4 {
+                let peer = self.admission.seat.committee.worker(Operator(peer), 0).unwrap().link_key;
+                self.ingress.receive_relayed(peer, RelayMessage::Received(number)).await.unwrap();
+            }
+        }
+        self.wait(600).await;
+        drop((self.relay_messages(), self.arrivals()));
+    }
+
+    /// The notices that have been sent to an address, each with its wait.
+    fn notices(&self, to: usize) -> Vec<(Notice, u16)> {
+        let notice = |it| match it {
+            Response::Notice { notice, wait_ms, .. } => (notice, wait_ms),
+            other => panic!("{other:?}"),
+        };
+        self.responses(to).into_iter().map(notice).collect()
     }
 
     /// Takes what has been sent to a peer, and counts the members of its forwards.
@@ -314,6 +348,85 @@ fn the_backlog_that_a_tag_states_includes_the_receipts_that_wait_for_the_link() 
         rig.fall_behind();
         rig.ingress.note_sending_backlog(3_000);
         assert_eq!(rig.ingress.outlook(OPEN).backlog_s, 13);
+    });
+}
+
+#[test]
+fn a_crowded_worker_says_so_at_once_stores_the_copy_and_relays_no_question_about_it() {
+    play(async |mut rig| {
+        rig.become_crowded().await;
+        assert_eq!(rig.ingress.outlook(OPEN).backlog_s, CROWDED_BACKLOG_S);
+        let report = rig.report(0, OPEN);
+        for (datagram, notice) in [
+            (rig.poll(&report, 1), Notice::Missing),
+            (rig.copy(&report, 2), Notice::Pending),
+            (rig.relay(OPEN, 3), Notice::Pending),
+        ] {
+            rig.send(METER, &datagram, 1);
+            rig.wait(300).await;
+            assert_eq!(rig.notices(METER), [(notice, CROWDED_WAIT_MS)]);
+        }
+        let [stored] = &rig.arrivals()[..] else { panic!("one arrival") };
+        assert!(stored.on_time && stored.report.as_ref() == Some(report.bytes()));
+        let asks = |it: &RelayMessage| match it {
+            RelayMessage::Forward(it) => it.groups.iter().any(|group| group.serial > Some(2)),
+            _ => false,
+        };
+        assert!(!rig.relay_messages().iter().any(asks));
+    });
+}
+
+#[test]
+fn it_still_forwards_a_new_report_and_says_the_word_when_no_receipt_comes() {
+    play(async |mut rig| {
+        rig.become_crowded().await;
+        rig.send(METER, &rig.relay(OPEN, 1), 1);
+        rig.wait(HOLD_MS).await;
+        assert!(rig.forwarded() >= 1);
+        assert_eq!(rig.notices(METER), [(Notice::Pending, CROWDED_WAIT_MS)]);
+    });
+}
+
+#[test]
+fn it_answers_as_usual_about_a_report_that_is_certified_and_about_any_once_it_has_its_list() {
+    play(async |mut rig| {
+        rig.become_crowded().await;
+        rig.admission.relayed.note_certified(0);
+        for meter in [0, 1] {
+            rig.send(meter, &rig.poll(&rig.report(meter, OPEN), 1), 1);
+            let [asked] = &rig.submissions()[..] else { panic!("the round is asked") };
+            asked.answers.send(vec![(0, Answer::Verdict(Verdict::Saved))]);
+            rig.wait(100).await;
+            assert!(matches!(rig.responses(meter)[..], [Response::Verdict(_)]));
+            assert!(rig.admission.relayed.is_crowded());
+            rig.progress_to(Phase::Opening, 0, 0);
+        }
+    });
+}
+
+#[test]
+fn after_the_cutoff_it_tells_a_probe_to_wait_for_the_list_but_still_gives_a_poll_its_ack() {
+    play(async |mut rig| {
+        rig.become_crowded().await;
+        rig.admission.relayed.note_certified(0);
+        let (report, late) = (rig.report(0, OPEN), rig.admission.cutoff + 1);
+        let Request::Poll(credential, subject) = coap::read_request(&rig.poll(&report, 1)).unwrap().1 else {
+            panic!()
+        };
+        rig.send_at(late, METER, &coap::observe(1, b"token", Request::probe(credential, subject)), 1);
+        rig.wait(100).await;
+        assert_eq!((rig.notices(METER), rig.arrivals().len()), (vec![(Notice::Pending, CROWDED_WAIT_MS)], 0));
+        rig.send_at(late + 1_000, METER, &rig.poll(&report, 2), 1);
+        assert_eq!(rig.arrivals().len(), 1, "the round is asked");
+    });
+}
+
+#[test]
+fn no_true_backlog_or_wait_is_stated_as_the_word() {
+    play(async |rig| {
+        rig.ingress.note_sending_backlog(1_000 * u64::from(CROWDED_BACKLOG_S));
+        assert_eq!(rig.ingress.outlook(OPEN).backlog_s, CROWDED_BACKLOG_S + 1);
+        assert_eq!(Word::from(Notice::Missing).wait_ms(CROWDED_WAIT_MS), CROWDED_WAIT_MS + 1);
     });
 }
 
