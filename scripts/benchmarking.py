@@ -1,5 +1,6 @@
 """What the benchmarks have in common."""
 
+import argparse
 import importlib
 import json
 import os
@@ -29,14 +30,14 @@ def run_named(folder: str) -> None:
         sys.exit(importlib.import_module(f"{folder}.{name.replace('-', '_')}").main())
 
 
-def add_programs(parser, scratch="target"):
+def add_programs(parser: argparse.ArgumentParser, scratch: str = "target") -> None:
     add = parser.add_argument
     add("--gridsum", default=os.environ.get("GRIDSUM_LAB"), help="time this gridsum-lab (default: build it)")
     add("--features", default="", help="build with these; gridsum-curve/no-avx512 leaves the AVX2 engine")
     add("--dir", type=Path, default=ROOT / scratch, help=f"scratch space, on a real disk (default: {scratch})")
 
 
-def build_lab(args):
+def build_lab(args: argparse.Namespace) -> None:
     packages = ["-p", "gridsum-lab-cli", "-p", "gridsum-curve"]
     args.gridsum = args.gridsum or build("gridsum-lab", *packages, "--features", args.features)
     args.gridsum = os.path.abspath(shutil.which(args.gridsum) or args.gridsum)
