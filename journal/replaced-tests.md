@@ -943,3 +943,8 @@ None of these plays a fault.
 | `a_display_may_have_decimals_and_no_export` | One cell had `NULL`, against the manual. It is empty, and another test demands the refusal. |
 | `test_a_section_is_switched_and_back_with_no_move_and_earlier_rows_stay` | It demanded that a later row block a run. It now demands that the row stay, and that a contradiction be refused. |
 | `the_final_series_adds_up_to_the_bills_and_is_withheld_where_few_homes_state` | It demands one more caveat. |
+
+## A meter's share of full links
+
+`a_meter_whose_report_waits_to_be_forwarded_keeps_to_its_share_of_the_operators_links` was an expected failure. Its model operators stated their lag, as nodes then did. A meter that acted on a bare lag failed 18 other tests, since one liar or a backlog of checks states one too. So nodes now [say that they are crowded](crowding.md), and the model says that.
+The meter's start, the span and the limit of five datagrams are the same. It now plays 200 meters and not one, and also bounds their copies in each second. The old model still serves `the_last_copies_of_a_fleet_do_not_come_in_the_same_moments`.

@@ -204,8 +204,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md): a stranger can put off the end of admission at a node that lacks pads.
 - [full-cell-loses-to-bunching](bug-full-cell-loses-to-bunching.md): a small cell with room for little but parcels loses some until its meters have settled.
 - [held-meter-gives-way](bug-held-meter-gives-way.md): on a full link, two liars can keep a meter from asking anyone else.
-- [last-resort-spins](bug-last-resort-spins.md): a meter that hears its first holder in an early last resort asks without a pause.
-- [late-forwards-fill-network](bug-late-forwards-fill-network.md): when forwards cannot keep up, meters' probes and copies push out other meters' readings.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md): datagrams that outgrow a paused node's socket are lost.
 - [lost-receipt-waits-on-full-cell](bug-lost-receipt-waits-on-full-cell.md): on a full cell, a meter whose receipt is lost can wait over a quarter of an hour for it.
 - [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
@@ -260,8 +258,10 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [head-end-never-resends](bug-head-end-never-resends.md): the example of a head-end lost a reading with each lost datagram.
 - [held-meter-asks-no-other-relay](bug-held-meter-asks-no-other-relay.md): a lying relay that shows who holds a report keeps its meter until the cutoff.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
+- [last-resort-spins](bug-last-resort-spins.md): a meter that hears its first holder in an early last resort asked without a pause.
 - [last-resort-too-late](bug-last-resort-too-late.md): a lying relay and a slow network kept out readings that were sent in time.
 - [late-answer-spins-meter](bug-late-answer-spins-meter.md): a relay's answer just after the last resort had begun kept a meter awake.
+- [late-forwards-fill-network](bug-late-forwards-fill-network.md): when forwards could not keep up, meters' probes and copies pushed out other meters' readings.
 - [leavers-token-to-former-url](bug-leavers-token-to-former-url.md): the token of an operator that has left goes to every URL that it ever had.
 - [liars-choose-round-trip](bug-liars-choose-round-trip.md): liars lengthened their own turns by answering late.
 - [list-open-by-udp](bug-list-open-by-udp.md): a stranger learnt who had reported, though readers needed tokens.

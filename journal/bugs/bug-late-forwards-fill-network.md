@@ -1,14 +1,13 @@
 # late-forwards-fill-network: when forwards cannot keep up, meters' retries push out other meters' readings
 
-**Open.** If operators' links carry only half of the forwards that a burst needs, meters ask again until the links are full, and readings reach no honest operator: 4.7% of ten million on links of 750 Mbit/s, about 3.5% of five million in a carrier's return, and 1,051 dying meters' readings of five million after a lost region. Those are told `late`. Give each link what [the sizing table](../../docs/scaling.md#sizing) asks, or lengthen the window.
+**Fixed.** If operators' links carried only part of the forwards that a burst needs, meters asked again until the links were full, and readings reached no honest operator. Separate machines lost 4.7% of ten million, and 1,051 dying meters' readings of five million after a lost region. It also happened on a link that met the sizing table.
 
-**Found by** [runs on separate machines](../the-bad-day-on-separate-machines.md), which lost 105 readings of five million, and 1 to 18% of ten million, beside two liars.
+**Found by** [runs on separate machines](../the-bad-day-on-separate-machines.md). An independent study of d9c22dcf showed it on a small copy, and found the cause.
 
-**Cause.** A meter whose relay brings no tags cannot tell it from a liar. It must probe two more operators, and must have three holders by the cutoff. Forwards went oldest first, so after ten seconds that was every meter. A liar's meter is then told that its report may be on its way, and waits until the last seconds, when the links are fullest.
-The node made it worse. It sent a note before each receipt that took over 0.9 s, at a pace that had room for only one of the two.
+**Cause.** A meter stops only on tags, and tags wait behind the forwards. So once those lagged, every meter acted as if its relay lied. Its probes filled the link and brought no holder. It was told that its report might be on its way, and put its copies off to the last resort, which offered ten times what the link took.
 
-**Fixed in part.** Forwards that do not fit go last, a busy relay waits longer for a receipt, answers leave faster, and the last requests of a sweep are spread. [A full network](../a-full-network.md) has each attempt with its figures. On separate machines five million now lose none on a calm day, and ten million as many as before. One more change lost a third fewer, but breaks the promise that late forwards draw no second copy.
+**Fix.** An operator whose forwards queue says that it is crowded. A meter then spreads plain copies over the time that is left, and the relay gives up forwards that are too late. [Crowding](../crowding.md) has the rules, the figures and what still loses. [Earlier changes](../a-full-network.md) had only put the collapse off.
 
-**Tests.** `a_meter_whose_report_waits_to_be_forwarded_keeps_to_its_share_of_the_operators_links` is expected to fail. The fixes have `links_that_are_too_slow_carry_the_same_reports_to_all_in_time_and_the_rest_afterwards`, `a_patient_request_waits_longer_for_its_receipt_but_holds_up_no_other_and_does_not_wait_in_a_backlog`, `only_a_meter_that_will_wait_is_held_for_longer_and_only_on_a_busy_link` and `the_last_copies_of_a_fleet_do_not_come_in_the_same_moments`.
+**Tests.** `a_meter_whose_report_waits_to_be_forwarded_keeps_to_its_share_of_the_operators_links` and the others of the meter's `crowding.rs`, `a_crowded_relay_gives_up_forwards_that_are_too_late_and_its_round_then_stays_crowded`, and `a_crowded_worker_says_so_at_once_stores_the_copy_and_relays_no_question_about_it`. `scripts/load rig` plays it on real programs.
 
-**Cost.** At a busy relay, a meter with a round trip of 0.9 to 2.1 s may send a probe that it did not. A deferred report waits until the burst is over.
+**Cost.** A crowded committee gets up to five copies of a report, and many receipts come only after the totals. Liars that say the word can cost a meter half of its time, where they cost 7 s. Only meters that know the word are cured.
