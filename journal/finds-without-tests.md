@@ -11,7 +11,6 @@ These are leads, and were not shown twice:
 
 - With two hung operators and an overdue interval, an auditor takes 20 to 30 s for each interval.
 - `next_handover_poll` takes a remainder of a sum with the meter's phase, which comes from its secret. The firmware's traces show no difference, and its moment shows the phase anyway.
-- A journal of the office that is begun again can reuse a generation that an older backup names.
 - A proxy that refuses `GET` by itself passes for one with a node behind it. Readers take up to 30 s to leave a dead address.
 - With six of seven operators dropped and a cutoff of 130 s, one `submit` of three had no answer in 40 s, on loaded cores and with a prototype in the build.
 - A stranger's junk can put a queue of 3 s before every first copy, now that sockets are larger. It was 0.4 s.

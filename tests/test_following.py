@@ -9,7 +9,7 @@ from itertools import islice
 
 import requests
 from gridsum import Client
-from programs import GRIDSUM, until
+from programs import GRIDSUM, started, until
 from python.support import Network
 
 EARLY = 1_000
@@ -103,3 +103,14 @@ def test_a_district_that_is_not_enrolled_yet_makes_its_area_partial_and_ends_no_
     south = next(tables).iloc[1]
     assert south.missing == "New" and south.isna().net_wh and south.partial_wh > 0
     assert printed and (printed["net_wh"], printed["missing"]) == (None, "New") and printed["partial_wh"] > 0
+
+
+def test_areas_from_a_pipe_are_read_once(past, tmp_path):
+    os.mkfifo(pipe := tmp_path / "areas.csv")
+    command = [GRIDSUM, "totals", "--committee", past.file, "--interval=200", "--follow", "--json", "--areas", pipe]
+    with started(*command, stdout=subprocess.PIPE) as follower, ThreadPoolExecutor() as pool:
+        pipe.write_text(rows := "district,region\nDistrict 003,North\n")
+        assert [json.loads(line)["interval"] for line in islice(follower.stdout, 2)] == [200, 201]
+        pool.submit(pipe.write_text, rows)
+        tables = islice(Client(past.file).follow(areas=pipe, after=199), 2)
+        assert [table.district[0] for table in tables] == ["North"] * 2

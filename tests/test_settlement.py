@@ -17,6 +17,7 @@ import pytest
 import requests
 from conftest import LAN_HOST
 from lxml import etree
+from known_issues import demand, known_issue
 from playwright.sync_api import expect
 from programs import GRIDSUM, PATIENCE_S, attempt, demo, started
 from samples import ESPI_SCHEMA, needs_samples
@@ -171,6 +172,18 @@ def test_a_meter_is_found_within_three_tabs_and_kept_in_the_address(page, week):
     expect(page.locator(".bill")).to_contain_text(f"Meter {meter}")
     page.evaluate(f"location.hash = 'period=2025-10-21&meter={meter}'")
     expect(page.locator("main")).to_have_text(re.compile("^No period begins on 2025-10-21"))
+
+
+@known_issue("pages-small-faults")
+def test_the_chosen_list_of_invoices_outlasts_a_reload(page, week):
+    page.goto(week.url)
+    stated = page.get_by_role("button", name="From statements")
+    stated.click()
+    expect(stated).to_have_attribute("aria-pressed", "true")
+    page.wait_for_timeout(1000)
+    page.reload()
+    expect(page.locator(".invoices tbody tr").first).to_be_visible()
+    demand(stated.get_attribute("aria-pressed") == "true", "the list of estimates is shown again")
 
 
 def test_invoices_are_filtered_by_district(page, week):

@@ -928,6 +928,10 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ## The feed, areas and pages
 
+### Open
+
+- [pages-small-faults](bug-pages-small-faults.md): the two pages have small faults of layout, focus and wording.
+
 ### Limits
 
 - [killed-feed-leaves-figure](bug-killed-feed-leaves-figure.md): a killed feed leaves a good figure beyond a bridge.

@@ -12,3 +12,5 @@ A time in place of the generation would have let a journal from an empty databas
 **Test.** `a_journal_that_was_taken_for_lost_does_not_pass_for_the_successor_of_a_later_one` fails without the fix.
 
 **Cost.** An earlier office takes a new journal's head for damaged.
+
+**Left.** Two journals that were both begun by d9c22dcf have no time, and are ordered as before.

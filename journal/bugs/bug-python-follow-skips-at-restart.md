@@ -17,3 +17,4 @@
 **Test.** `test_a_reader_that_resumes_gets_no_interval_before_an_overdue_one` and `test_a_reader_that_resumes_beyond_a_gap_gets_it_once_it_is_published`. Both fail without the fix.
 
 **Cost.** After a stall, such a reader gets the present interval only after the delayed ones. An interval is still missed if it was passed over, by a run without `after` or after that wait, and is then published while no reader runs.
+The look back is not repeated if the network is down at the start.

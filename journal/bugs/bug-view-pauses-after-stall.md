@@ -8,6 +8,6 @@
 
 **Fix.** One that gets no answer counts as taking no time.
 
-**Test.** `test_requests_that_were_given_up_do_not_lengthen_the_pause_after_an_answer`.
+**Test.** `test_requests_that_were_given_up_do_not_lengthen_the_pause_after_an_answer` fails without the fix.
 
 **Cost.** After a stall, a large office is asked three times with short pauses.

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cache
 from itertools import chain
 from os import PathLike
+from os.path import isfile
 from pathlib import Path
 from ssl import SSLContext
 from typing import Literal, Self, get_args
@@ -174,7 +175,8 @@ class Client:
             patience_s: raise `Stale` once totals have been stale for so long. By default that is only logged.
         """
         tree = _tree(areas, district is not None or bool(scope))
-        watched = None if areas is None or isinstance(areas, Areas) else WatchedAreas(areas)
+        # A pipe can be read only once.
+        watched = None if areas is None or isinstance(areas, Areas) or not isfile(areas) else WatchedAreas(areas)
         names = district if district is None or isinstance(district, str) else list(district)
 
         def read(interval: int) -> pd.DataFrame:

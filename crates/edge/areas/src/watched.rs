@@ -29,6 +29,10 @@ impl Watched {
 
     /// Looks at the file again. If it has changed, says whether it was taken, or what is wrong with it.
     pub fn refresh(&mut self, now_ms: u64) -> Option<Result<(), String>> {
+        // A pipe can be read only once.
+        if self.path.metadata().is_ok_and(|it| !it.is_file()) {
+            return None;
+        }
         let bytes = std::fs::read(&self.path).map_err(|error| error.to_string());
         let changed = || std::fs::metadata(&self.path).ok()?.modified().ok()?.duration_since(UNIX_EPOCH).ok();
         if bytes == self.bytes

@@ -341,8 +341,8 @@ impl File {
         let day =
             crate::civil::start(calendar, calendar.first).map(|it| it.date().to_string()).unwrap_or_default();
         let what = format!(
-            "the band has {size} intervals in the period from {day}, and with fewer than {size_min} it would show \
-             readings; {remedy}"
+            "the band has {size} intervals, and with fewer than {size_min} it would show readings in the period \
+             from {day}; {remedy}"
         );
         Mistake(name.map(Spanned::span), what)
     }

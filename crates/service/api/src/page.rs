@@ -9,7 +9,6 @@ use axum::body::Bytes;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::response::Redirect;
 use axum::routing::{MethodRouter, get};
-use gridsum_os::files::Draft;
 use gridsum_protocol::committee::{Committee, CommitteeFile};
 use include_dir::{Dir, File, include_dir};
 use serde::Serialize;
@@ -46,8 +45,7 @@ pub fn settlement_router() -> Router {
 pub fn write(config: &Config, folder: &Path) -> io::Result<()> {
     std::fs::create_dir_all(folder)?;
     FOLDER.extract(folder)?;
-    // Open pages read it again and again.
-    Draft::with(&folder.join(CONFIG_FILE), 0o666, config.json().as_bytes())?.replace()
+    std::fs::write(folder.join(CONFIG_FILE), config.json())
 }
 
 impl Config {
