@@ -16,8 +16,8 @@ from zoneinfo import ZoneInfo
 import pytest
 import requests
 from conftest import LAN_HOST
-from lxml import etree
 from known_issues import demand, known_issue
+from lxml import etree
 from playwright.sync_api import expect
 from programs import GRIDSUM, PATIENCE_S, attempt, demo, started
 from samples import ESPI_SCHEMA, needs_samples
