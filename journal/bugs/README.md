@@ -220,6 +220,9 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
+- [mailboxes-pass-memory-bound](bug-mailboxes-pass-memory-bound.md): short requests in mailboxes took a gateway past its bound on memory.
+- [nonces-crowd-out-http](bug-nonces-crowd-out-http.md): a stranger kept a gateway's HTTP meters from getting a fresh time.
+- [proxy-holds-fill-connections](bug-proxy-holds-fill-connections.md): behind HTTP/1.1 proxies, uploads that waited kept new ones out.
 - [one-meter-stops-head-end](bug-one-meter-stops-head-end.md): one meter stopped the example head-end, and small meters got no answers.
 - [announcement-blinds-gateway](bug-announcement-blinds-gateway.md): after an announcement, a gateway said "no trouble" while operators refused its uploads.
 - [burst-at-cut-off-gateway](bug-burst-at-cut-off-gateway.md): a burst can lose readings at a gateway that gets no tags.

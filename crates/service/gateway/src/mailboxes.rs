@@ -23,6 +23,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 /// All the meters of a request wait for its slowest answer, and their signed times age meanwhile.
 const HOLD: Duration = Duration::from_secs(5);
+/// What a request that waits has beside its future: a channel, a place in a queue, and its answer.
+const WAITING_BYTES: usize = 512;
 
 /// Mailboxes in, and as many out.
 pub(crate) async fn exchange(
@@ -40,6 +42,9 @@ pub(crate) async fn exchange(
         return Err(Problem::new(StatusCode::BAD_REQUEST, why));
     }
     let (gateway, end) = (&gateway, Instant::now() + HOLD);
+    // A request that waits takes far more than its own bytes.
+    let each = size_of_val(&timeout_at(end, answer(gateway, &[]))) + WAITING_BYTES;
+    let _charge = caller.reserve(mailboxes.iter().map(|it| each * mailbox::datagrams(it).count()).sum())?;
     let answers = join_all(mailboxes.into_iter().map(|it| async move {
         let answers = join_all(mailbox::datagrams(it).map(|it| timeout_at(end, answer(gateway, it)))).await;
         let parts = answers.iter().flatten().flatten().flat_map(|it| mailbox::part(it));

@@ -312,3 +312,30 @@ async fn an_upload_that_has_begun_is_not_taken_once_its_token_is_revoked() {
         assert_eq!(line == *b"HTTP/1.1 200", is_taken);
     }
 }
+
+#[tokio::test]
+async fn responses_that_wait_in_http_1_leave_their_token_connections_for_new_requests() {
+    let (server, begun) = (bind(48).unwrap(), Arc::<AtomicUsize>::default());
+    let (address, counts, tokens, count) =
+        (server.url().replace("http://", ""), server.counts(), server.tokens(), begun.clone());
+    let wait = async move |Extension(holder): Extension<TokenHolder>| {
+        let hold = holder.hold();
+        count.fetch_add(1, Relaxed);
+        hold.withdrawn().await;
+        "pending"
+    };
+    let (router, is_utility) = (Router::new().route("/", post(wait)), Box::new(|_: &[u8]| false));
+    tokio::spawn(server.serve(Application { router, name: "n".into(), is_utility }, std::future::pending()));
+    let (it, mut sockets) = (Running { address, counts, handled: begun, tokens }, Vec::new());
+    for number in 1..=48 {
+        sockets.push(it.begin("north", 0).await);
+        it.until(|it| it.handled.load(Relaxed) == number).await;
+    }
+    // Of its 64 connections, 32 may wait.
+    for socket in &mut sockets[..16] {
+        let mut line = [0; 12];
+        timeout(PATIENCE, socket.read_exact(&mut line)).await.expect("the oldest end").unwrap();
+        assert_eq!(line, *b"HTTP/1.1 200");
+    }
+    assert!(sockets[16..].iter().all(|socket| socket.try_read(&mut [0]).is_err()));
+}

@@ -20,6 +20,10 @@ const FEW_NONCES_MAX: usize = 64;
 /// So many requests may wait whose answers must be short. They share their signatures with fewer others.
 const SHORT_MAX: usize = 4 * FEW_NONCES_MAX;
 
+/// So many of the others may, in trees of [`FreshTimes::GATEWAY_NONCES_MAX`]. A tree costs only one request to each operator,
+/// and to fill half of these all the time takes more than a link of 1 Gbit/s carries.
+const LONG_MAX: usize = 16 * FreshTimes::GATEWAY_NONCES_MAX;
+
 type Waiting = (Hash, Box<dyn FnOnce(FreshTimes) + Send>);
 
 /// The nonces that wait for the next requests, each with what takes its answer.
@@ -39,8 +43,8 @@ impl Uploader {
         let Gathered { short, long } = &mut *self.0.nonces.lock();
         let is_first = short.is_empty() && long.is_empty();
         let (waiting, places) = match FreshTimes::GATEWAY_NONCES_MAX {
-            most if room >= PIECE_BYTES_MAX => (long, most),
-            most if fits(most) => (long, most / 2),
+            _ if room >= PIECE_BYTES_MAX => (long, LONG_MAX),
+            most if fits(most) => (long, LONG_MAX / 2),
             _ if fits(FEW_NONCES_MAX) => (short, SHORT_MAX),
             _ => return,
         };
@@ -56,10 +60,12 @@ impl Uploader {
 impl UploaderState {
     async fn gather_nonces(self: Arc<Self>) {
         sleep(GATHER).await;
-        let Gathered { mut short, long } = std::mem::take(&mut *self.nonces.lock());
-        let few = std::iter::from_fn(|| Some(short.split_off(short.len().saturating_sub(FEW_NONCES_MAX))));
-        for group in few.take_while(|it| !it.is_empty()).chain(Some(long).filter(|it| !it.is_empty())) {
-            self.runtime.spawn(self.clone().answer_nonces(group));
+        let Gathered { short, long } = std::mem::take(&mut *self.nonces.lock());
+        for (mut waiting, most) in [(short, FEW_NONCES_MAX), (long, FreshTimes::GATEWAY_NONCES_MAX)] {
+            while !waiting.is_empty() {
+                let group = waiting.split_off(waiting.len().saturating_sub(most));
+                self.runtime.spawn(self.clone().answer_nonces(group));
+            }
         }
     }
 

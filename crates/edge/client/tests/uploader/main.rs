@@ -269,3 +269,20 @@ async fn over_tls_a_stranger_is_not_trusted_and_each_operator_sees_its_own_token
     assert!(stage.actors[0].token.lock().is_none());
     assert!(stage.actors[6].token.lock().is_none(), "another's authority passed for operator 7");
 }
+
+#[tokio::test]
+async fn nonces_that_fill_a_tree_keep_no_other_from_its_answer() {
+    use gridsum_protocol::signed_time::FreshTimes;
+    let stage = Stage::new([ACKS; 7], 1).await;
+    let (uploader, most) = (stage.uploader(UploaderConfig::default()), FreshTimes::GATEWAY_NONCES_MAX);
+    // They come in one step of a runtime that has one thread, and so within one moment.
+    let answers = Vec::from_iter((0..3 * most).map(|_| {
+        let (reply, answer) = tokio::sync::oneshot::channel();
+        let nonce = gridsum_protocol::Hash(rand::random());
+        uploader.fresh_times(nonce, FreshTimes::bytes_max(most, 4), move |times| drop(reply.send(times)));
+        answer
+    }));
+    for answer in answers {
+        answer.await.expect("it was turned away");
+    }
+}

@@ -457,3 +457,20 @@ fn a_head_ends_mailboxes_are_answered_in_order_and_a_bad_one_spoils_no_other() {
     });
     assert_eq!([1_000, 1_001].map(|count| post(&vec![vec![4]; count]).0), [200, 400]);
 }
+
+/// Each of its requests would wait, and take many times its own bytes.
+#[test]
+fn a_post_of_mailboxes_is_charged_for_its_requests_and_refused_if_its_sender_has_no_room_for_them() {
+    use gridsum_protocol::mailbox;
+    let mut settings = gridsum_http::Settings::default();
+    settings.limits.upload_memory_mib = 12.try_into().unwrap();
+    let site = Site::with_settings([ACKS; 7], &settings);
+    let post = |requests: usize| {
+        let request = vec![0; 320 / requests];
+        let parts = std::iter::repeat_n(&request, requests).flat_map(|it| mailbox::part(it));
+        let full = Vec::from_iter([4].into_iter().chain(parts));
+        let body = Vec::from_iter(std::iter::repeat_n(&full, 1000).flat_map(|it| mailbox::part(it)));
+        site::post(site.address, mailbox::PATH, &body).0
+    };
+    assert_eq!([post(1), post(8)], [200, 503]);
+}

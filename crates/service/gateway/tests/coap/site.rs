@@ -38,24 +38,36 @@ impl Site {
 
     /// `before` runs when the gateway is bound but not yet reading.
     pub fn with(roles: [Role; 7], reports_max: usize, before: impl FnOnce(&Listeners)) -> Self {
-        Self::start(0, roles, reports_max, None, before)
+        Self::start(&Settings::default(), 0, roles, reports_max, None, before)
+    }
+
+    pub fn with_settings(roles: [Role; 7], settings: &Settings) -> Self {
+        Self::start(settings, 0, roles, 1_000, None, |_| {})
     }
 
     pub fn for_a_mesh(ahead_ms: i64, roles: [Role; 7], parcel_file: &std::path::Path) -> Self {
         let (file, claim) = ParcelFile::claim(parcel_file.into(), PATIENCE).unwrap();
-        Self::start(ahead_ms, roles, 1_000, Some((file, Some(claim))), |_| {})
+        Self::start(&Settings::default(), ahead_ms, roles, 1_000, Some((file, Some(claim))), |_| {})
     }
 
     pub fn for_no_mesh(roles: [Role; 7], parcel_file: &std::path::Path) -> Self {
-        Self::start(0, roles, 1_000, Some((ParcelFile::only_left_over(parcel_file.into()), None)), |_| {})
+        Self::start(
+            &Settings::default(),
+            0,
+            roles,
+            1_000,
+            Some((ParcelFile::only_left_over(parcel_file.into()), None)),
+            |_| {},
+        )
     }
 
     pub fn with_a_clock_ahead_by(ahead_ms: i64, roles: [Role; 7]) -> Self {
-        Self::start(ahead_ms, roles, 1_000, None, |_| {})
+        Self::start(&Settings::default(), ahead_ms, roles, 1_000, None, |_| {})
     }
 
     /// By the operators' clocks, interval 0 has just closed. The gateway's is so far ahead of them.
     fn start(
+        settings: &Settings,
         ahead_ms: i64,
         roles: [Role; 7],
         reports_max: usize,
@@ -72,7 +84,7 @@ impl Site {
         let stage = _actors.block_on(Stage::closed_at(close_ms, None, roles, 1));
         stage.actors.iter().for_each(|actor| *actor.time.lock() = (ahead_ms != 0).then_some(close_ms));
         let any = SocketAddr::from(([127, 0, 0, 1], 0));
-        let listeners = Listeners::bind(any, Some(any), &Settings::default()).unwrap();
+        let listeners = Listeners::bind(any, Some(any), settings).unwrap();
         let parse =
             |url: std::io::Result<String>| url.unwrap().trim_start_matches("http://").parse().unwrap();
         let (address, admin) = (parse(listeners.url()), parse(listeners.admin_url()));

@@ -24,6 +24,8 @@ const FIXED_SHARE_BYTES: usize = 32 << 20;
 const SHARE_BYTES_MIN: usize = 8 << 20;
 /// A client may have one connection for so much of its share, which is more than a connection's buffers take.
 const BYTES_PER_CONNECTION: usize = 128 << 10;
+/// The most of a client's responses that may wait in HTTP/1.1. That is half of the sockets that a gateway opens to a worker.
+const HTTP1_HOLDS_MAX: usize = 512;
 /// How many refusals a client may leave untaken. They are counted apart, since a client with no room must still be told.
 const REFUSALS_MAX: usize = 4096;
 /// Until its response has been taken, a request is charged one byte for this many in its body. That is 44 bytes for each
@@ -203,6 +205,8 @@ pub struct TokenHolder {
     pub(super) patience: Duration,
     pub(super) counts: Arc<Counts>,
     pub(super) mark: super::marks::RequestMark,
+    /// Whether the request has a connection to itself, as in HTTP/1.1.
+    pub(super) takes_connection: bool,
 }
 
 /// A body that has arrived. It counts against its sender's share until it is dropped.
@@ -230,8 +234,12 @@ impl TokenHolder {
     }
 
     /// Says that the response is about to wait for something. Call it once the body has been read.
+    ///
+    /// One that has a connection to itself counts as that too, so that new requests find half of the connections free.
     pub fn hold(&self) -> Hold {
-        self.quota.holds.begin(self.charge.lock().num_permits())
+        let connection = BYTES_PER_CONNECTION.max(self.quota.share / 2 / HTTP1_HOLDS_MAX);
+        let least = if self.takes_connection { connection } else { 0 };
+        self.quota.holds.begin(self.charge.lock().num_permits().max(least))
     }
 
     /// Reads a body of at most `bytes_max`.
