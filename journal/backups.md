@@ -65,10 +65,10 @@ Names count up, and only lower ones are removed. So even two machines that share
 
 | the newer one | the older stays |
 |---|---|
-| lacks secrets of an epoch that is not over | until it is over, with the alert |
+| lacks secrets of an epoch that is not over | until it is over, with the alert. That goes by the signed handovers in the public folder. `adopted.toml`, which was tried first, names the next epoch from its announcement on. |
 | has another first committee, other settings' place, or a committee with fewer than three of the older's members | for a person, with the alert. Every member signs a committee file, so an intruder with one key can invent no later epoch. |
 | lacks the authority's key | for a person, with the alert |
-| has lost a file of settings, or only its end | until the node erases secrets that the older has |
+| has lost a file of settings, or only its end, or has zeros there | until the node erases secrets that the older has |
 
 The last row cannot be a refusal: deleting the last token leaves just such a file, and a restore must not bring that token back. Nor can it wait for a person, or plain use would keep erased secrets.
 
@@ -79,14 +79,14 @@ The last row cannot be a refusal: deleting the last token leaves just such a fil
 | Put what the outline has in the name, and keep format 2. | A reviewer preferred it. It would do for the epoch and the authority, each with a rule of its own, but a name has no room to tell a cut from an edit. |
 | Keep the outline on the node's machine. | The node's user may own every folder there, and it is lost in a restore. |
 
-A backup of format 2 has no outline. It goes by the epoch in its name, but stays if the recipient has changed since it was written.
+A backup of format 2 has no outline. It goes by the epoch in its name, but stays if the recipient has changed since it was written, or if the node has an authority without its key.
 
 ## Whose rights
 
 Root reads folders that the node's user owns, and with further workers that user owns settings too. The first idea was `O_NOFOLLOW` and a look at each file's owner. That misses a folder on the way, a path in a setting, and all that the node's own checks open by name.
-So a thread takes that user's effective ids for all such work, and the kernel judges. Root's own rights open only fixed names and what root's settings name, along paths that the user cannot alter. A restore writes below that user's folders in the same way.
+So a thread takes that user's effective ids for all such work, and the kernel judges. Root's own rights open only fixed names and what root's settings name, along paths that the user cannot alter. A restore writes below that user's folders in the same way, but for root's own files outside the key folder. A first version gave the thread no further groups, and took any folder that a group can write for the node's, which stopped backups that had worked.
 
-The recipient lies beside the first file of settings whose folder is root's alone. An earlier one moves there from the key folder at the first run, and one that turns up later and differs stops the backups. Where there is no such folder it stays among the keys, and only `--new-key` lets it differ from that of the newest backup. A backup to a single file has no such guard there.
+The recipient lies beside the first file of settings whose folder is root's alone. If the node's user could have named that folder, by `inherit`, it counts only if root's recipient is there already: a tester had root adopt a planted one by way of `/tmp`. An earlier one moves there from the key folder at the first run, and one that turns up later and differs stops the backups. Where there is no such folder it stays among the keys, and only `--new-key` lets it differ from that of the newest backup. A backup to a single file has no such guard there.
 
 ## Format 2
 

@@ -15,6 +15,6 @@ All authors together may wait for 0.1 s, and for a hundredth of the time that pa
 
 The queue holds 1 MiB, and loses its oldest lines. When the sink flows again, an error says how many.
 
-At an exit or a panic the sink has 2 s for the whole queue, and then 4 s for its last 16 lines. To wait for ever would keep a failed node from being started again.
+At an exit or a panic the sink has 2 s for the whole queue, and then 4 s for its last 16 lines. To wait for ever would keep a failed node from being started again. A command whose last results could not be written exits with 3.
 
 Standard output has a queue of its own in the same programs. `totals --follow` and the feed's `--json` do not use it, since their output is their work: they wait for their reader, and lose nothing.

@@ -8,8 +8,8 @@
 |---|---|
 | Tokens of gateways, readers, the feed, the auditor, the office and `roster sync`; the office's token; Home Assistant's; the feed's MQTT password | [Fixed](bugs/bug-tokens-read-once.md). A meter's MQTT password was already read for each connection. |
 | A gateway's `--ca` | Fixed with them. It was looked at once a minute, and taken only after a failure. |
-| A gateway's `--utility-ca`, for the office | Fixed in the same way, with no test of its own. |
-| The utility's key in `roster sync --follow` | Fixed in the same way, with no test of its own. After a handover to another key, no swap was handed in until a restart. |
+| A gateway's `--utility-ca`, for the office | Fixed in the same way. |
+| The utility's key in `roster sync --follow` | Fixed in the same way. After a handover to another key, no swap was handed in until a restart. The test is `a_sync_that_keeps_running_takes_up_the_utilitys_new_key`. |
 | A token, for the length of a response | [Fixed](bugs/bug-revoked-token-keeps-stream.md). |
 | The disk under a backup's folder, and the backup itself | [Fixed](bugs/bug-backup-on-the-bare-mount.md), and [fixed](bugs/bug-backup-trusted-by-name.md). |
 | The roster's file, told by its length and time; whether it is still sound | [Fixed](bugs/bug-restart-drops-sound-roster.md), and [fixed](bugs/bug-stale-file-passes-beside-swaps.md). |
@@ -31,7 +31,7 @@
 | `token` | [Fixed](bugs/bug-token-of-the-same-name.md). |
 | A register that parses | [Fixed](bugs/bug-cut-register-shows-home.md). |
 | `calendar propose` | Fixed, with no test. It ended with "Every calendar that is due is published" after one had not been signed again. Its exit code was right. |
-| `epoch approve` | Fixed, with no test. Root could leave an approval that the node cannot read. It now refuses root, as the other approvals do. |
+| `epoch approve` | Fixed. Root could leave an approval that the node cannot read. The test is `root_approves_no_committee_in_the_nodes_folder`. |
 | `export`, and the auditor's bundles | Sound. The buffer is flushed before the file takes its name. |
 | `rejoin`, `force-seal` | Sound. Both wait for the node's answer. |
 | `roster change`, `roster sync`, `epoch wait`, `ceremony rotate` | Sound. They report what a verified history or all members' signatures show. |

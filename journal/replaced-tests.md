@@ -916,7 +916,7 @@ No limit, timing, workload or seed changed.
 
 ## The tests of backups
 
-Their machine had text in place of certificates, and its folder for backups was on its own disk. Backups now check the first, and end no alert in the second, so it has real certificates and a folder in `/dev/shm`. One test backed up a node that had lost the adopted epoch's secrets, which a backup to a single file now refuses too, so it keeps them. `a_backup_of_format_1_opens_whole` became `backups_of_formats_1_and_2_open_whole`. The warning for a local folder is now asserted in `a_folder_on_the_nodes_own_disk_ends_no_alert_and_gets_nothing_once_it_has_been_elsewhere`. No assertion was dropped.
+Their machine had text in place of certificates, and its folder for backups was on its own disk. Backups now check the first, and end no alert in the second, so it has real certificates and a folder in `/dev/shm`. One test backed up a node that had lost the adopted epoch's secrets, which a backup to a single file now refuses too, so it keeps them. `a_backup_of_format_1_opens_whole` became `backups_of_formats_1_and_2_open_whole`. The warning for a local folder is now asserted in `a_folder_on_the_nodes_own_disk_ends_no_alert_and_gets_nothing_once_it_has_been_elsewhere`. No assertion was dropped. `a_folder_that_is_followed_has_just_the_backup_of_the_present_keys` now puts each handover in the public folder, since an announcement alone no longer ends an epoch, and waits for the note, since the follower may look in between.
 
 ## The meter's limits that were opened again
 
@@ -948,3 +948,5 @@ None of these plays a fault.
 
 `a_meter_whose_report_waits_to_be_forwarded_keeps_to_its_share_of_the_operators_links` was an expected failure. Its model operators stated their lag, as nodes then did. A meter that acted on a bare lag failed 18 other tests, since one liar or a backlog of checks states one too. So nodes now [say that they are crowded](crowding.md), and the model says that.
 The meter's start, the span and the limit of five datagrams are the same. It now plays 200 meters and not one, and also bounds their copies in each second. The old model still serves `the_last_copies_of_a_fleet_do_not_come_in_the_same_moments`.
+
+`a_plan_that_does_not_parse_cannot_redraw_the_screen` showed that its attack struck by finding it quoted. A plan is no longer quoted at all, which it now asserts. It makes the same attack by a folder's name too, with the former assertion.

@@ -10,6 +10,6 @@
 
 **Fix.** [The rule for replacing a backup](../backups.md#when-an-older-backup-goes) compares the two, since no check can find a file that is gone, or one that was cut where it may end.
 
-**Tests.** `no_damaged_certificate_or_key_for_tls_takes_the_place_of_the_sound_one`, `the_last_backup_of_an_authoritys_key_stays_until_a_person_removes_it` and `settings_that_have_lost_their_end_leave_the_older_backup_until_its_secrets_are_erased`.
+**Tests.** `an_announcement_does_not_end_the_epoch_whose_secrets_an_older_backup_has`, `no_damaged_certificate_or_key_for_tls_takes_the_place_of_the_sound_one`, `the_last_backup_of_an_authoritys_key_stays_until_a_person_removes_it` and `settings_that_have_lost_their_end_leave_the_older_backup_until_its_secrets_are_erased`.
 
 **Cost.** Format 3. Revoking the last token of a file leaves two backups until the next handover. Whoever moves `ca-key.pem` away, or makes a new authority, must remove the older backup by hand.

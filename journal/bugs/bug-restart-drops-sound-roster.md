@@ -8,7 +8,7 @@
 
 **Cause.** The last sound file was only in memory.
 
-**Fix.** The bytes are copied as they are parsed, and the copy takes its name once a plan has been made from them. It lies beside the file, so it cannot stand in for another. A run without `--follow` removes it, since it is then out of date.
+**Fix.** The bytes are copied as they are parsed, and the copy takes its name once a plan has been made from them. It lies beside the file, so it cannot stand in for another. A run without `--follow` removes it, since it is then out of date. The copy's undated lines do not speak for meters that have been changed since it was made: at first it had a home removed that was enrolled by hand.
 
 **A sibling.** A new version was told by its length and the time of its last write, which `cp -p` and Nix keep. It is now told by its inode and the time of its last change.
 

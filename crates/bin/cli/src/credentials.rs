@@ -29,14 +29,22 @@ impl Trust {
     /// Each operator's token, as the file of them is from now on, if there is one. Errors never quote it.
     ///
     /// Numbers are those of the committee file, which is `committee` so far. A token goes with the key, so a successor is
-    /// never shown it. One that a later version lacks stays, since that may be half written.
-    pub fn follow_tokens(&self, path: Option<&Path>, committee: &Committee) -> anyhow::Result<Live<Tokens>> {
+    /// never shown it.
+    ///
+    /// If they are `needed`, one that a later version lacks stays, since that may be half written. A reader may be served
+    /// without one, and not with one that is revoked.
+    pub fn follow_tokens(
+        &self,
+        path: Option<&Path>,
+        committee: &Committee,
+        needed: bool,
+    ) -> anyhow::Result<Live<Tokens>> {
         let Some(path) = path else { return Ok(Live::default()) };
         let (trust, first) = (self.clone(), committee.clone());
         Live::follow(path, move |path, old: Option<&Tokens>| {
             let present = old.filter(|_| trust.committee.is_file()).map(|_| trust.committee()).transpose()?;
             let new = read_tokens(path, present.as_ref().unwrap_or(&first))?;
-            Ok(old.cloned().into_iter().flatten().chain(new).collect())
+            Ok(old.filter(|_| needed).cloned().into_iter().flatten().chain(new).collect())
         })
     }
 }

@@ -49,5 +49,8 @@ pub fn exit(outcome: anyhow::Result<ExitCode>) -> ExitCode {
         ExitCode::from(3)
     });
     output::finish();
+    if code == ExitCode::SUCCESS && output::has_lost_output() {
+        return exit(Err(anyhow::anyhow!("cannot write all of the output")));
+    }
     code
 }

@@ -63,6 +63,14 @@ pub fn never_wait_for_output() -> io::Result<()> {
     Ok(())
 }
 
+/// Whether standard output has failed to take its last lines, for another reason than that its reader has had enough.
+pub(crate) fn has_lost_output() -> bool {
+    QUEUES.get().is_some_and(|queues| {
+        let state = queues[Stream::Out as usize].state.lock();
+        state.lost > 0 || state.done < state.queued
+    })
+}
+
 /// Gives the last words their chance. A sink that stays blocked must not keep the process from being started again.
 pub(crate) fn finish() {
     let (queues, start) = (QUEUES.get().into_iter().flatten(), Instant::now());
@@ -140,7 +148,8 @@ impl Queue {
             let number = state.queued - state.lines.len() as u64;
             state.bytes -= line.len();
             drop(state);
-            let is_written = sink.write_all(line.as_bytes()).is_ok();
+            let is_written =
+                sink.write_all(line.as_bytes()).err().is_none_or(|it| it.kind() == io::ErrorKind::BrokenPipe);
 
             let mut state = self.state.lock();
             (state.done, state.lost) = (number, state.lost + u64::from(!is_written));

@@ -70,6 +70,8 @@ pub fn without_secrets(text: &str) -> String {
         };
         match word.match_indices("gridsum").map(|(at, _)| at).find(is_ours) {
             Some(at) => without_secrets(&word[..at]) + HIDDEN,
+            // Our own advice has this form.
+            None if word.contains("://user@host") => word.into(),
             None if word.contains("://") || word.rsplit_once('@').is_some_and(|it| it.0.contains(':')) => {
                 shown_url(word)
             }

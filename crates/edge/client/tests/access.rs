@@ -88,6 +88,26 @@ async fn a_reader_shows_the_token_that_its_file_has_now() {
 }
 
 #[tokio::test]
+async fn a_link_to_the_office_follows_its_files_of_authorities_and_of_its_token() {
+    use gridsum_client::uplink::{OfficeLink, Transport};
+    let ((committee, ca_pem), (_, former)) = (echoing_committee().await, echoing_committee().await);
+    let [ca, token] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&ca, former).and_then(|()| std::fs::write(&token, "old")).unwrap();
+    let link =
+        OfficeLink::new(&committee.terms().members[0].workers[0].url, Transport::Http, &Access::default());
+    let link = link.unwrap().with_ca_file(ca.path()).unwrap();
+    let link = link.with_token(gridsum_client::follow_secret(token.path(), str::trim).unwrap()).unwrap();
+    assert!(!link.post(&[]).await.unwrap_err().contains("Bearer"));
+    std::fs::write(&ca, ca_pem).and_then(|()| std::fs::write(&token, "new")).unwrap();
+    let shown = async {
+        while !link.post(&[]).await.unwrap_err().contains("Bearer new") {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), shown).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_connection_to_one_operator_is_not_taken_for_another_at_the_same_address() {
     let (committee, ca_pem) = echoing_committee().await;
     let reader = Reader::new(committee, &Access { ca_pem: Some(ca_pem), token: None }).unwrap();

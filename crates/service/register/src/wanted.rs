@@ -181,6 +181,14 @@ impl<'a> Plan<'a> {
         Ok(plan)
     }
 
+    /// Gives up the rows without a date for these meters, whose changes are newer than the file.
+    pub fn leave_alone(&mut self, meters: &BTreeSet<MeterId>) {
+        let dated = BTreeSet::from_iter(self.turns.iter().map(|(meter, ..)| *meter));
+        for rows in [&mut self.due, &mut self.deferred] {
+            rows.retain(|row| !meters.contains(&row.meter()) || dated.contains(&row.meter()));
+        }
+    }
+
     /// Goes on applying for those of the rows that wait which mend a [`Miss::Early`]. A person has handed them in.
     pub fn keep_remedies(&mut self, waiting: impl Iterator<Item = RowChange<'a>>) {
         let early = self.doubts.iter().filter(|(_, miss)| matches!(miss, Miss::Early(_)));

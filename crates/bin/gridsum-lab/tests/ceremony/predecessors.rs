@@ -51,8 +51,15 @@ fn a_ceremony_approves_only_its_own_committee_and_no_name_scrolls_its_warnings_a
 fn a_plan_that_does_not_parse_cannot_redraw_the_screen() {
     let site = Site::new();
     site.card("epoch0", 1);
-    std::fs::write(site.path("epoch0/plan.toml"), format!("\x1b[2J{}", "x".repeat(100_000))).unwrap();
+    let attack = format!("\x1b[2J{}", "x".repeat(100_000));
+    std::fs::write(site.path("epoch0/plan.toml"), &attack).unwrap();
     let screen = site.run(3, "contribute --exchange epoch0 --dir op1");
+    assert!(
+        screen.contains("plan.toml: line 1") && !screen.contains("[2J") && screen.len() < 5000,
+        "{screen}"
+    );
+    // An error does quote a file's name.
+    let screen = site.run(3, &format!("contribute --exchange {attack} --dir op1"));
     assert!(screen.contains("[2J") && !screen.contains('\x1b') && screen.len() < 5000, "{screen}");
 }
 

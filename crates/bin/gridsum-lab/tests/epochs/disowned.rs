@@ -207,6 +207,12 @@ fn totals_wait_in_a_mass_disowning_and_show_no_home_once_the_operators_confirm_i
 }
 
 #[test]
+fn a_bad_export_leaves_no_meter_disowned_that_the_last_good_one_lacks() {
+    let whole = after_a_mass_disowning(120, |it| it.write("register.csv", row(120, "Harbour", 120)));
+    assert_eq!(whole.wh(), Some((1..=120).sum()));
+}
+
+#[test]
 fn a_bad_export_that_all_operators_share_costs_no_total_and_no_reading_once_it_is_mended() {
     let whole = after_a_mass_disowning(1100, |it| {
         std::fs::rename(it.path("sound.csv"), it.path("register.csv")).unwrap()

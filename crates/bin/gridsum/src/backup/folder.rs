@@ -43,6 +43,8 @@ pub struct Folder {
     path: PathBuf,
     /// Whether root has just made a key, which takes the place of that of the older backups.
     has_new_key: bool,
+    /// As it was when its settings could last be used.
+    node: Option<Node>,
     /// Where other storage has been seen to be mounted.
     mount: Option<PathBuf>,
     /// What each backup was found to be, when, and how it looked from outside then.
@@ -59,18 +61,20 @@ enum Condition {
 
 impl Folder {
     pub fn new(path: &Path, has_new_key: bool) -> Self {
-        Self { path: path.into(), has_new_key, mount: None, read: HashMap::new() }
+        Self { path: path.into(), has_new_key, node: None, mount: None, read: HashMap::new() }
     }
 
     /// Writes a backup unless the folder has the present one, and then removes those that this replaces.
     ///
     /// The node is told that it is backed up only if all is well, so that anything else raises its alert.
     pub fn renew(&mut self, settings: &Path) -> anyhow::Result<Renewed> {
-        let node = Node::load(settings)?;
+        let node =
+            Node::load(settings).inspect_err(|_| self.node.iter().for_each(|last| drop(last.note(None))))?;
         let outcome = Snapshot::take(&node).and_then(|it| Ok((self.keep(&node, &it)?, it.held)));
         let is_well =
             |it: &Renewed| !it.is_on_the_nodes_disk && it.kept.iter().all(|it| it.1 == Loss::Setting);
         let noted = node.note(outcome.as_ref().ok().filter(|it| is_well(&it.0)).map(|it| it.1.as_str()));
+        self.node = Some(node);
         outcome.and_then(|(renewed, _)| noted.map(|()| renewed))
     }
 
@@ -105,12 +109,13 @@ impl Folder {
         let (mut removed, mut kept) = (Vec::new(), Vec::new());
         for (_, file, condition) in older {
             let loss = match condition {
-                Condition::Whole(older) => outline.loses(&older),
+                Condition::Whole(older) => outline.loses(&older, node),
                 Condition::Unknown(written)
                     if written + SKEW < snapshot.chosen.since && !self.has_new_key =>
                 {
                     Some(Loss::Key)
                 }
+                Condition::Unknown(_) if snapshot.lacks_authoritys_key() => Some(Loss::Authority),
                 Condition::Unknown(_) | Condition::Damaged => None,
             };
             match loss {

@@ -27,6 +27,12 @@ pub fn back_up(settings: &Path, out: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let node = node::Node::load(settings)?;
     let snapshot = snapshot::Snapshot::take(&node)?;
     node.keep_outside(out)?;
+    // Its owner is told to destroy the older ones.
+    if let Some(committee) =
+        node.in_charge().filter(|it| it.operator_of(&snapshot.outline.identity).is_some())
+    {
+        node.rights.run(|| node.keys.secrets(&committee).map(drop)).context(contents::UNSOUND)?;
+    }
     let write = || {
         let mut draft = Draft::new(out, 0o600)?;
         let files = snapshot.seal(&mut draft)?;

@@ -55,7 +55,7 @@ pub enum Loss {
     Secrets,
     #[error("the node's committee files or settings do not follow from those in it")]
     Lineage,
-    #[error("it has a ca-key.pem that the node no longer has")]
+    #[error("it has a ca-key.pem that the node no longer has, or may have")]
     Authority,
     #[error("the node's backup.recipient has changed since it was written")]
     Key,
@@ -105,7 +105,9 @@ impl Outline {
             } else if let Some(epoch) = name.filter(|it| it.ends_with(".key")).and_then(epoch_in) {
                 secrets.push((epoch, digest(bytes)));
             } else if entry.kind != Kind::Folder && name.is_none_or(is_setting_among_keys) {
-                let mut hasher = keyed.clone();
+                // A crash can leave zeros in place of a file's end.
+                let (mut hasher, bytes) =
+                    (keyed.clone(), bytes.split(|it| *it == 0).next().unwrap_or_default());
                 let lines = bytes.split_inclusive(|it| *it == b'\n').filter(|it| it.ends_with(b"\n"));
                 let beginnings = [&[][..]].into_iter().chain(lines).map(|line| finish(hasher.update(line)));
                 let (path, beginnings) =
@@ -136,7 +138,8 @@ impl Outline {
     }
 
     /// What it lacks that an older backup has, and that is still of use.
-    pub fn loses(&self, older: &Self) -> Option<Loss> {
+    pub fn loses(&self, older: &Self, node: &Node) -> Option<Loss> {
+        let in_charge = || node.in_charge().map_or(self.adopted.saturating_sub(1), |it| it.terms().epoch);
         let gone = Vec::from_iter(older.secrets.iter().filter(|it| !self.secrets.contains(it)));
         // Every member signs a committee file. Whoever has broken in here has one key, and so can invent no later epoch.
         let common = self.members.iter().filter(|key| older.members.contains(key)).count() as u64;
@@ -144,7 +147,7 @@ impl Outline {
             |old: &Setting| self.settings.iter().any(|it| it.path == old.path && !it.is_cut_from(old));
         if self.origin != older.origin || self.adopted < older.adopted || common < older.witnesses {
             Some(Loss::Lineage)
-        } else if gone.iter().any(|(epoch, _)| *epoch >= self.adopted) {
+        } else if gone.iter().any(|(epoch, _)| *epoch >= self.adopted.min(in_charge())) {
             Some(Loss::Secrets)
         } else if older.authority.is_some() && self.authority != older.authority {
             Some(Loss::Authority)

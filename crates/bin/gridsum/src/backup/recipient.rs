@@ -89,17 +89,30 @@ pub fn new_key(settings: &Path, key_file: &Path) -> anyhow::Result<()> {
     rights.run(|| Ok(draft.replace()?)).with_context(|| cannot_write(&own))
 }
 
+/// A recipient that has come out of a backup is the one that this was sealed to, however new its file is.
+pub fn note_restored(settings: &Path) -> anyhow::Result<()> {
+    let chosen = Chosen::find(&Node::load(settings)?)?;
+    if chosen.is_roots {
+        File::open(chosen.path)?.set_modified(SystemTime::UNIX_EPOCH)?;
+    }
+    Ok(())
+}
+
 /// Where it belongs, and its place in the key folder.
 fn places(node: &Node) -> [PathBuf; 2] {
     let nodes = folder_of(&node.config.key_file).join(NAME);
-    let is_roots = |place: &PathBuf| {
-        let folder = folder_of(place);
+    // Where the node's user could have named the folder, only a recipient that root has already put there counts.
+    let is_roots = |(at, place): &(usize, PathBuf)| {
+        let (folder, is_steered) =
+            (folder_of(place), node.settings[..*at].iter().any(|it| node.rights.can_alter(it)));
+        let is_shared = folder.metadata().is_ok_and(|it| it.mode() & 0o002 != 0);
         rustix::process::geteuid().is_root()
             && !node.rights.can_alter(place)
             && folder.canonicalize().ok() != folder_of(&nodes).canonicalize().ok()
-            && (place.exists() || access(folder, Access::WRITE_OK).is_ok())
+            && (place.exists() || (!is_steered && !is_shared && access(folder, Access::WRITE_OK).is_ok()))
     };
-    let own = node.settings.iter().map(|file| folder_of(file).join(NAME)).find(is_roots);
+    let own =
+        node.settings.iter().map(|file| folder_of(file).join(NAME)).enumerate().find(is_roots).map(|it| it.1);
     [own.unwrap_or_else(|| nodes.clone()), nodes]
 }
 

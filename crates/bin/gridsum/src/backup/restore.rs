@@ -1,7 +1,7 @@
 //! Puts a backup's files back. It destroys none that it finds, and can be run again if it is cut short.
 
 use crate::backup::contents::{APPROVALS, Entry, Kind};
-use crate::backup::rights::Rights;
+use crate::backup::rights::{Rights, passes_anothers_link};
 use crate::backup::sealing::{self, Key, Opener};
 use anyhow::{Context, ensure};
 use gridsum_ceremony::KeyFolder;
@@ -74,11 +74,18 @@ pub fn restore(backup: &Path, key: &Path, root: Option<&Path>) -> anyhow::Result
             opener.contents(entry, &mut draft)?;
             anyhow::Ok(draft.create()?)
         };
-        // That user may have left links in its folders.
-        let is_nodes = Rights::of(folder_of(&path)).0.map(|[user, _]| user) == rights.0.map(|[user, _]| user);
+        // That user may have left links in its folders. But root's own files there must stay root's.
+        let is_below = Rights::of(folder_of(&path)).0.map(|[user, _]| user) == rights.0.map(|[user, _]| user);
+        let is_roots =
+            !entry.is_nodes[0] && !path.starts_with(folder_of(&key_file)) && !passes_anothers_link(&path);
+        let is_nodes = is_below && !is_roots;
         Rights(rights.0.filter(|_| is_nodes))
             .run(put)
             .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    if root.is_none() {
+        // Without this, the backup that was restored is only kept for longer.
+        let _ = crate::backup::recipient::note_restored(&restored.settings);
     }
     Ok(restored)
 }

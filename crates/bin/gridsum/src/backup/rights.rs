@@ -27,7 +27,8 @@ impl Rights {
     /// Whether the node's user can change this file, or what its name leads to.
     pub fn can_alter(self, path: &Path) -> bool {
         let is_open = |it: &Metadata| {
-            let is_shared = it.mode() & 0o002 != 0 || (it.mode() & 0o020 != 0 && it.gid() != 0);
+            let is_shared =
+                it.mode() & 0o002 != 0 || (it.mode() & 0o020 != 0 && self.groups().contains(&it.gid()));
             is_shared && !it.is_symlink() && !(it.is_dir() && it.mode() & 0o1000 != 0)
         };
         self.0.is_some_and(|[user, _]| way_to(path).iter().any(|it| it.uid() == user || is_open(it)))
@@ -38,12 +39,27 @@ impl Rights {
         Self(self.0.filter(|_| self.can_alter(path)))
     }
 
+    /// The user's groups, as far as the system's files know them.
+    fn groups(self) -> Vec<u32> {
+        let Some([user, own]) = self.0 else { return Vec::new() };
+        let [users, groups] =
+            ["/etc/passwd", "/etc/group"].map(|it| std::fs::read_to_string(it).unwrap_or_default());
+        let fields = |line| Vec::from_iter(str::split(line, ':'));
+        let account =
+            users.lines().map(fields).find(|it| it.get(2).and_then(|id| id.parse().ok()) == Some(user));
+        let Some([name, _, _, first, ..]) = account.as_deref() else { return vec![own] };
+        let is_member =
+            |group: &Vec<&str>| group.get(3).is_some_and(|all| all.split(',').any(|it| it == *name));
+        let others = groups.lines().map(fields).filter(is_member).map(|group| group[2]);
+        others.chain([*first]).filter_map(|id| id.parse().ok()).chain([own]).collect()
+    }
+
     /// Does something with these rights alone.
     pub fn run<T: Send>(self, work: impl FnOnce() -> anyhow::Result<T> + Send) -> anyhow::Result<T> {
         let Some([user, group]) = self.0 else { return work() };
         // Linux keeps ids for each thread. The real one stays root's, so that the user can send no signal.
         let work = || {
-            set_thread_groups(&[])
+            set_thread_groups(&Vec::from_iter(self.groups().into_iter().map(Gid::from_raw)))
                 .and_then(|()| set_thread_res_gid(None, Gid::from_raw(group), None))
                 .and_then(|()| set_thread_res_uid(None, Uid::from_raw(user), None))
                 .map_err(|error| {
@@ -59,6 +75,11 @@ impl Rights {
         std::thread::scope(|scope| scope.spawn(work).join())
             .unwrap_or_else(|it| std::panic::resume_unwind(it))
     }
+}
+
+/// Whether a link that is not root's lies on the way to a file.
+pub fn passes_anothers_link(path: &Path) -> bool {
+    way_to(path).iter().any(|it| it.is_symlink() && it.uid() != 0)
 }
 
 pub fn is_denied(error: &anyhow::Error) -> bool {

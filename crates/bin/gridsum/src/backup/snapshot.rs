@@ -4,16 +4,17 @@ use crate::backup::contents::{self, AUTHORITY, Entry, Kind, Listed, UNSOUND};
 use crate::backup::node::Node;
 use crate::backup::outline::Outline;
 use crate::backup::recipient::Chosen;
-use crate::backup::rights::is_denied;
+use crate::backup::rights::{Rights, is_denied};
 use crate::backup::sealing::Sealer;
 use anyhow::{Context, ensure};
 use gridsum_ceremony::files;
 use gridsum_http::Authority;
 use gridsum_node::{check_keys, sound_roster};
 use gridsum_os::files::folder_of;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{CWD, Mode, OFlags, openat};
 use std::fs::{File, Metadata};
 use std::io::{Read, Seek, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
@@ -56,9 +57,12 @@ impl<'a> Snapshot<'a> {
                 Kind::Doubt => Ok((key.clone(), Contents::Read(Vec::new().into()))),
                 _ if path == note => Ok((key.clone(), Contents::Read(held.as_bytes().to_vec().into()))),
                 _ if path == roster => Ok((path.metadata()?, Contents::Roster)),
-                _ => open(&path),
+                _ => open(CWD, &path, OFlags::empty()),
             };
             let (about, contents) = match rights.run(look) {
+                Err(error) if is_denied(&error) && path.ends_with(AUTHORITY[1]) && rights.0.is_some() => {
+                    open_roots(&path, rights).with_context(|| format!("cannot read {}", path.display()))?
+                }
                 Err(error) if !is_needed && is_denied(&error) && rights.0.is_some() => continue,
                 found => found.with_context(|| format!("cannot read {}", path.display()))?,
             };
@@ -108,6 +112,14 @@ impl<'a> Snapshot<'a> {
         Ok(entries.iter().filter(|it| it.kind != Kind::Folder).map(|it| it.path.as_str().into()).collect())
     }
 
+    /// Whether it has an authority's certificate without the key.
+    pub fn lacks_authoritys_key(&self) -> bool {
+        let has = |tls: &gridsum_http::Tls| {
+            AUTHORITY.map(|name| bytes_of(&self.files, &folder_of(&tls.key).join(name)).is_some())
+        };
+        self.node.config.tls.as_ref().is_some_and(|tls| has(tls) == [true, false])
+    }
+
     /// Returns a sound roster.
     fn check(&self) -> anyhow::Result<File> {
         let Node { config, keys, rights, .. } = self.node;
@@ -149,9 +161,28 @@ pub fn bytes_of<'a>(files: &'a [(Entry, Contents)], path: &Path) -> Option<&'a [
     }
 }
 
-fn open(path: &Path) -> anyhow::Result<(Metadata, Contents)> {
-    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-    let file = File::from(rustix::fs::open(path, flags, Mode::empty()).map_err(std::io::Error::from)?);
+/// Root may keep its authority in a folder of its own below the node's. The node's user finds that folder, and root opens
+/// just that name in it.
+fn open_roots(path: &Path, rights: Rights) -> anyhow::Result<(Metadata, Contents)> {
+    let find = || {
+        Ok(rustix::fs::open(
+            folder_of(path),
+            OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC,
+            Mode::empty(),
+        )?)
+    };
+    let folder = File::from(rights.run(find)?);
+    let about = folder.metadata()?;
+    ensure!(
+        about.uid() == 0 && about.mode() & 0o022 == 0,
+        "give its folder to root, since the node cannot read it"
+    );
+    open(&folder, Path::new(AUTHORITY[1]), OFlags::NOFOLLOW)
+}
+
+fn open(folder: impl AsFd, path: &Path, flags: OFlags) -> anyhow::Result<(Metadata, Contents)> {
+    let flags = flags | OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let file = File::from(openat(folder, path, flags, Mode::empty()).map_err(std::io::Error::from)?);
     let about = file.metadata()?;
     ensure!(about.is_file(), "it is no plain file");
     if about.len() > READ_BYTES_MAX {

@@ -98,7 +98,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let listeners = Listeners::bind(args.listen, args.admin_listen, &settings)?;
     gridsum_gateway::runtime()?.block_on(async {
         let access = follow_ca(args.ca.as_deref())?.map(|ca_pem| Access { ca_pem, token: None });
-        let tokens = args.sending.trust.follow_tokens(args.tokens.as_deref(), &committee)?;
+        let tokens = args.sending.trust.follow_tokens(args.tokens.as_deref(), &committee, true)?;
         let mut committee_chain = CommitteeChain::new(committee);
         let handover_file = args.handovers.map(|path| HandoverFile::open(path, &mut committee_chain));
         let authorities_file = args.ca.filter(|path| path.is_file());

@@ -4,12 +4,15 @@ mod replacing;
 
 use crate::gridsum;
 use gridsum_ceremony::{KeyFolder, files};
-use gridsum_fixtures::process::{Guarded, expect};
+use gridsum_fixtures::played::Signers;
+use gridsum_fixtures::process::{Guarded, expect, poll};
 use gridsum_protocol::Threshold;
-use gridsum_protocol::amendment::{Change, Overlap, RosterChange};
+use gridsum_protocol::amendment::{Amendment, Change, Overlap, Place, RosterChange};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee_chain::{CommitteeChain, Handover};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
+use gridsum_public::{CommitteeChainFile, Folder, Held, Index, Item};
 use gridsum_register::{Approval, ApprovalFolder, Basis, Case, Register, assess};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -57,7 +60,8 @@ impl Machine {
         let roster = Roster::new([]).unwrap();
         let rehearsal =
             Rehearsal::new(Threshold::new(4).unwrap(), 1, roster.digest(), address, &mut rand::rng());
-        let it = Self(tempfile::tempdir().unwrap(), rehearsal);
+        // `TMPDIR` may be the storage that stands for the other machine.
+        let it = Self(tempfile::tempdir_in("/tmp").unwrap(), rehearsal);
         KEPT.iter()
             .chain(&LEFT_OUT)
             .chain([&RECORD])
@@ -90,14 +94,36 @@ impl Machine {
     /// Approves a committee for the next epoch, and keeps its secrets.
     fn approve_next(&mut self) -> (Committee, PathBuf) {
         let _ = fs::remove_file(self.path("lib/keys/ceremony.key"));
-        // The next has the same coalition keys, so the key file must no longer hold them.
         self.keys().erase_through(&self.1.sign().unwrap()).unwrap();
         self.1.terms.previous = self.1.terms.fingerprint();
         self.1.terms.epoch += 1;
+        let fresh = gridsum_fixtures::played::nowhere();
+        self.1.terms.coalition_keys = fresh.terms.coalition_keys;
+        self.1.operators.iter_mut().zip(fresh.operators).for_each(|(it, new)| it.coalitions = new.coalitions);
         let next = self.1.sign().unwrap();
         let secrets = self.keys().keep_secrets(next.terms(), &self.1.operators[0]).unwrap();
         self.keys().approve(&next).unwrap();
         (next, secrets)
+    }
+
+    /// Has the public folder show that every committee which the key folder knows has taken over.
+    fn hand_over(&self) {
+        let first = files::read_committee(&self.path("lib/committee.toml")).unwrap();
+        let mut chain = CommitteeChain::new(first.clone().into());
+        for [old, new] in self.keys().lineage(first).unwrap().array_windows() {
+            let (by, epoch) =
+                (Rehearsal { terms: old.terms().clone(), ..self.1.clone() }, u64::from(old.terms().epoch));
+            let (place, committee) =
+                (Place { sequence: epoch, previous: Default::default() }, new.file().clone());
+            let signers = Signers { of: &by, count: 3, roster: by.terms.first_roster };
+            let adoption =
+                signers.adopt(100 * epoch, Amendment::handing_over(place, committee.clone())).proof;
+            chain.extend(Handover { place, committee, adoption }).unwrap();
+        }
+        let public = Folder::at(self.path("lib/data/public"));
+        let index = Index { totals: Held { below: 1000, ..Held::default() }, ..Index::default() };
+        public.prepare().and_then(|()| public.write_value(Item::Index, &index)).unwrap();
+        public.write_value(Item::CommitteeChain, &CommitteeChainFile::of(&chain)).unwrap();
     }
 
     fn read(&self, name: &str) -> Option<String> {
@@ -224,13 +250,17 @@ fn a_folder_that_is_followed_has_just_the_backup_of_the_present_keys() {
 
     let (first, vault) = (it.approve_next().0, it.path("vault"));
     it.keys().note_adopted(&first).unwrap();
+    it.hand_over();
     let (follower, mut said) = Guarded::printing(
         gridsum(&it.0, "backup --follow --config").arg(it.path("etc/node.toml")).arg(&vault),
     );
     said.next().unwrap();
     let (next, secrets) = it.approve_next();
     it.keys().note_adopted(&next).unwrap();
+    it.hand_over();
     let line = said.find(|line| line.contains("-epoch-2-")).unwrap();
+    // The follower may have looked between those steps.
+    poll(std::time::Duration::from_secs(120), 50, || it.keys().is_backed_up().then_some(())).unwrap();
     drop(follower);
     assert!(it.keys().is_backed_up() && fs::read_dir(&vault).unwrap().count() == 2);
 
@@ -371,8 +401,8 @@ fn a_restore_puts_no_approval_in_use_that_may_have_been_taken_back() {
     let mut it = Machine::new();
     let (adopted, _) = it.approve_next();
     it.keys().note_adopted(&adopted).unwrap();
-    let (next, _) = it.approve_next();
-    it.keys().keep_secrets(adopted.terms(), &it.1.operators[0]).unwrap();
+    let (secrets, (next, _)) = (it.1.operators[0].clone(), it.approve_next());
+    it.keys().keep_secrets(adopted.terms(), &secrets).unwrap();
     it.write("lib/keys/calendar.toml", "withdrawn");
     it.run(0, "backup second", "");
     it.lose();

@@ -1,14 +1,29 @@
 //! A copy of the last file that `roster sync --follow` could use, so that a restart beside a faulty one stops no swap.
 
+use super::backlog::rows_of;
 use gridsum_cli::eprintln;
 use gridsum_os::files::Draft;
+use gridsum_protocol::MeterId;
+use gridsum_protocol::history::History;
+use gridsum_register::RowChange;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 /// Where the copy of this file is.
 pub fn path(file: &Path) -> PathBuf {
     file.with_added_extension("last-sound")
+}
+
+/// The meters for which rows have been adopted since the copy was made, as by hand while the service was stopped.
+pub fn changed_since(file: &Path, history: &History) -> BTreeSet<MeterId> {
+    let made = path(file).metadata().ok().and_then(|it| it.modified().ok()?.duration_since(UNIX_EPOCH).ok());
+    let (made_ms, chain) = (made.map_or(0, |it| it.as_millis() as u64), history.committee_chain());
+    let later = history.adoptions().iter().filter(|it| chain.cutoff(it.interval()) >= made_ms);
+    let rows = later.flat_map(|it| &it.amendments).filter_map(|it| rows_of(it)).flat_map(RowChange::all_of);
+    rows.map(RowChange::meter).collect()
 }
 
 /// Reads a file, and drafts a copy of just the bytes that were read. A full disk costs only the copy.

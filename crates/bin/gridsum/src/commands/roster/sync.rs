@@ -207,7 +207,7 @@ impl Sync<'_> {
             eprintln!("error: {why}; going on with the file as it was before");
         }
         *complaint = refusal;
-        let (_, wanted) = wanted.as_mut().context("no file has been read")?;
+        let (stamp, wanted) = wanted.as_mut().context("no file has been read")?;
         wanted.keep_up_with(&registry);
         let held = reader.application(key, history).await.context("cannot learn which rows wait")?;
         let backlog = Backlog::beside(&args.utility_key);
@@ -219,6 +219,9 @@ impl Sync<'_> {
         let urgent = Vec::from_iter(waiting.clone().filter(|row| ending.contains(&row.meter())));
         let plan = args.plan(wanted, (&registry, history, first), &urgent, args.follow);
         let mut plan = plan.with_context(|| args.cannot_use())?;
+        if *stamp == Stamp::default() {
+            plan.leave_alone(&last_sound::changed_since(&args.file, history));
+        }
         if !args.follow && !args.dry_run {
             // It is older than this file.
             let _ = std::fs::remove_file(last_sound::path(&args.file));

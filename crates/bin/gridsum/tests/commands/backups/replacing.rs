@@ -10,6 +10,8 @@ use std::process::Command;
 use std::time::Duration;
 
 const NODES_USER: u32 = 64_001;
+/// What a further worker does not inherit.
+const OWN_SETTINGS: &str = "data_dir = 'data'\nlisten = '127.0.0.1:0'\npeer_listen = '127.0.0.1:0'";
 const TOKEN: &str = "\n[access.clients.north]\ntoken_sha256 = '0000000000000000000000000000000000000000000000000000000000000000'\n";
 
 impl Machine {
@@ -41,7 +43,9 @@ impl Machine {
     /// Adopts the next epoch, and erases the last one's secrets.
     fn rotate(&mut self) -> std::path::PathBuf {
         let (next, secrets) = self.approve_next();
-        self.keys().note_adopted(&next).map(|()| secrets).unwrap()
+        self.keys().note_adopted(&next).unwrap();
+        self.hand_over();
+        secrets
     }
 
     /// As on an installed machine, where `etc` is root's.
@@ -94,9 +98,12 @@ fn the_last_backup_of_an_authoritys_key_stays_until_a_person_removes_it() {
 #[test]
 fn settings_that_have_lost_their_end_leave_the_older_backup_until_its_secrets_are_erased() {
     let (mut it, _storage) = Machine::backed_up();
+    it.write("etc/authorities.pem", &"\0".repeat("secret etc/authorities.pem".len()));
+    it.run(0, "backup vault", "lost its end");
+    it.write("etc/authorities.pem", "secret etc/authorities.pem");
     let (cut, whole) = (format!("{SETTINGS}\n"), format!("{SETTINGS}\n{TOKEN}"));
     it.write("etc/node.toml", &whole);
-    it.run(0, "backup vault", "removed 1 older");
+    it.run(0, "backup vault", "removed 2 older");
     it.write("etc/node.toml", &cut);
     it.run(0, "backup vault", "lost its end");
     let both = it.restored("etc/node.toml");
@@ -166,6 +173,10 @@ fn a_folder_on_the_nodes_own_disk_ends_no_alert_and_gets_nothing_once_it_has_bee
     lead_to(storage.path());
     eventually("the end of the alert", &|| it.keys().is_backed_up());
 
+    it.write("etc/node.toml", "broken");
+    eventually("the alert", &|| !it.keys().is_backed_up());
+    it.write("etc/node.toml", SETTINGS);
+
     drop(follower);
     it.run(0, "backup bare", "on the same disk as the keys");
     assert!(!it.keys().is_backed_up());
@@ -200,9 +211,19 @@ fn a_backup_of_an_earlier_version_goes_unless_the_recipient_is_newer() {
     it.run(0, "backup vault", "has the present keys");
     assert_eq!(it.stored().len(), 1);
     fs::copy(it.path("first"), it.path(&earlier)).unwrap();
+    fs::rename(it.path("etc/tls/ca-key.pem"), it.path("aside")).unwrap();
+    it.run(0, "backup vault", "ca-key.pem");
+    assert!(it.path(&earlier).exists());
+    fs::rename(it.path("aside"), it.path("etc/tls/ca-key.pem")).unwrap();
     File::open(it.path(&earlier)).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     it.run(0, "backup vault", "backup.recipient has changed since");
     assert_eq!(it.stored().len(), 2);
+    if rustix::process::geteuid().is_root() {
+        it.lose();
+        it.run(0, &format!("restore {earlier} --key key"), "");
+        it.run(0, "backup vault", "");
+        assert_eq!(it.stored().len(), 1, "it was restored, so it is known to be for this key");
+    }
 }
 
 #[test]
@@ -227,12 +248,30 @@ fn an_invented_epoch_does_not_pass_for_the_end_of_the_present_one() {
 
 #[test]
 fn a_pipe_among_the_keys_is_refused_and_not_waited_for() {
-    let (it, _storage) = Machine::backed_up();
-    rustix::fs::mkfifoat(rustix::fs::CWD, it.path("lib/keys/epoch-1-01.key"), rustix::fs::Mode::RUSR)
-        .unwrap();
-    let mut run = Guarded::start(&mut gridsum(&it.0, "backup vault --config etc/node.toml"));
-    let ended = poll(Duration::from_secs(60), 50, || run.0.try_wait().unwrap());
-    assert_eq!(ended.expect("it ends").code(), Some(3));
+    for name in ["lib/keys/epoch-1-01.key", "lib/committee.toml", "lib/keys/calendars/96.calendar"] {
+        let (it, _storage) = Machine::backed_up();
+        let _ = fs::remove_file(it.path(name));
+        rustix::fs::mkfifoat(rustix::fs::CWD, it.path(name), rustix::fs::Mode::RUSR).unwrap();
+        let mut run = Guarded::start(&mut gridsum(&it.0, "backup vault --config etc/node.toml"));
+        let ended = poll(Duration::from_secs(60), 50, || run.0.try_wait().unwrap());
+        assert_eq!(ended.expect("it ends").code(), Some(3));
+        fs::remove_file(it.path(name)).unwrap();
+        File::create(it.path(name)).unwrap().set_len(100 << 20).unwrap();
+        it.run(3, "backup vault", "far too long");
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn root_approves_no_committee_in_the_nodes_folder() {
+    let it = Machine::new();
+    it.give_to_the_nodes_user(&["lib"]);
+    let fingerprint = it.1.sign().unwrap().fingerprint();
+    it.run(
+        3,
+        &format!("epoch approve lib/committee.toml --dir lib --fingerprint {fingerprint}"),
+        "as the node's user",
+    );
 }
 
 #[test]
@@ -300,4 +339,61 @@ fn a_restore_follows_no_link_of_the_nodes_user_into_roots_folders() {
         ["lib/keys/operator.key", "etc/tls/ca-key.pem", "etc/backup.recipient"].map(owner),
         [NODES_USER, 0, 0]
     );
+}
+
+#[test]
+fn an_announcement_does_not_end_the_epoch_whose_secrets_an_older_backup_has() {
+    let (mut it, _storage) = Machine::backed_up();
+    let secrets = it.rotate();
+    it.run(0, "backup vault", "removed 1 older");
+    let (name, sound) = (secrets.to_str().unwrap(), fs::read_to_string(&secrets).ok());
+    let (announced, _) = it.approve_next();
+    it.keys().note_adopted(&announced).unwrap();
+    it.run(0, "backup vault", "an epoch that is not over");
+    assert!(it.restored(name).contains(&sound) && !it.keys().is_backed_up());
+    it.run(3, "backup second", "keep the older backups");
+    it.hand_over();
+    it.run(0, "backup vault", "has the present keys");
+    assert!(it.restored(name) == [None] && it.keys().is_backed_up());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn the_nodes_user_cannot_have_its_own_recipient_taken_for_roots_by_what_it_inherits() {
+    for mode in [0o1777, 0o755] {
+        let (it, other) = (Machine::new(), Machine::new());
+        let (_storage, backup) = (it.mount(), "backup vault --config lib/node-1.toml");
+        let inherit =
+            |from| it.write("lib/node-1.toml", &format!("inherit = {:?}\n{OWN_SETTINGS}", it.path(from)));
+        inherit("etc/node.toml");
+        it.give_to_the_nodes_user(&["lib"]);
+        std::os::unix::fs::chown(it.path("etc/tls/key.pem"), None, Some(NODES_USER)).unwrap();
+        it.run(0, backup, "Wrote");
+        it.write("elsewhere/any.toml", "inherit = '../lib/stop.toml'");
+        it.write("lib/stop.toml", &it.read("etc/node.toml").unwrap().replace("'tls/", "'../etc/tls/"));
+        fs::set_permissions(it.path("elsewhere"), Permissions::from_mode(mode)).unwrap();
+        inherit("elsewhere/any.toml");
+        it.write("lib/keys/backup.recipient", &other.read(other.recipient()).unwrap());
+        it.run(3, backup, "is sealed to another key");
+        assert!(it.restored("etc/node.toml").len() == 1 && it.stored().len() == 1);
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn roots_folders_serve_and_stay_roots_though_other_users_may_write_there_or_they_lie_below_the_nodes() {
+    let (it, _storage) = Machine::backed_up();
+    it.give_to_the_nodes_user(&["lib"]);
+    fs::rename(it.path("etc/tls"), it.path("lib/tls")).unwrap();
+    it.write("etc/node.toml", &SETTINGS.replace("'tls/", "'../lib/tls/"));
+    std::os::unix::fs::chown(it.path("lib/tls/key.pem"), None, Some(NODES_USER)).unwrap();
+    std::os::unix::fs::chown(it.path("etc"), None, Some(NODES_USER + 1)).unwrap();
+    fs::set_permissions(it.path("etc"), Permissions::from_mode(0o775)).unwrap();
+    it.run(0, "backup second", "");
+    let sound = it.read("lib/tls/ca-key.pem");
+    ["lib/tls", "lib/keys"].iter().for_each(|folder| fs::remove_dir_all(it.path(folder)).unwrap());
+    it.run(0, "restore second --key key", "");
+    let owner = |name| std::os::unix::fs::MetadataExt::uid(&it.path(name).metadata().unwrap());
+    assert_eq!(["lib/tls", "lib/tls/ca-key.pem", "lib/keys"].map(owner), [0, 0, NODES_USER]);
+    assert_eq!(it.read("lib/tls/ca-key.pem"), sound);
 }

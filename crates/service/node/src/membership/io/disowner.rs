@@ -143,7 +143,10 @@ impl Disowner {
     fn check(&mut self, View { history, is_caught_up, terms, .. }: &View) {
         let place = history.next_place();
         if let Some(mut read) = self.registers.try_iter().last() {
-            let checked = self.snapshot.iter().flat_map(|it| it.terms.values()).map(|it| &*it.disowned);
+            // A mass that waits may be a bad export, which must not outlast its remedy.
+            let terms =
+                self.snapshot.iter().filter(|_| !self.files.is_waiting()).flat_map(|it| it.terms.values());
+            let checked = terms.map(|it| &*it.disowned).chain(self.given.values().map(|it| &**it));
             let disowned =
                 checked.chain([self.files.accepted()]).flat_map(|it| it.values().flatten().copied());
             read.register = read.register.still_disowning(disowned).map_or(read.register, Arc::new);
