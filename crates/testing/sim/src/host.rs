@@ -124,6 +124,7 @@ impl Host {
                 | Effect::Lose { .. }
                 | Effect::Withhold { .. }
                 | Effect::Dawdle
+                | Effect::DenyBoots
                 | Effect::Delay { .. } => {}
             }
         }

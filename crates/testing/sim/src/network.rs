@@ -149,8 +149,12 @@ impl Network {
     }
 
     pub fn send(&self, from: usize, to: &[PublicKey], mut bytes: Bytes) {
-        if self.effects(from).iter().any(|effect| matches!(effect, Effect::Dawdle)) {
-            bytes = dawdle(bytes);
+        for effect in self.effects(from) {
+            bytes = match effect {
+                Effect::Dawdle => dawdle(bytes),
+                Effect::DenyBoots => reword(bytes, |status| Status { cold: false, ..status }),
+                _ => bytes,
+            };
         }
         for to in self.tap(from, to, &bytes) {
             self.schedule(self.arrival_ms(from, to), Event::Deliver { from, to, bytes: bytes.clone() });
@@ -248,9 +252,13 @@ fn cue(envelope: &Envelope) -> Option<(Cue, Interval)> {
 
 /// The same message, but if it is a status, one that says that its sender is still checking reports.
 pub(crate) fn dawdle(bytes: Bytes) -> Bytes {
+    reword(bytes, |status| Status { checking: true, ..status })
+}
+
+fn reword(bytes: Bytes, change: impl FnOnce(Status) -> Status) -> Bytes {
     match Envelope::decode(&bytes) {
         Ok(Envelope::Round(interval, Message::Status(status))) => {
-            Envelope::Round(interval, Message::Status(Status { checking: true, ..status })).encode()
+            Envelope::Round(interval, Message::Status(change(status))).encode()
         }
         _ => bytes,
     }

@@ -15,7 +15,9 @@ fn broken_in_seeds(plan: impl Fn(u64) -> Plan + Sync) -> Vec<Option<Rule>> {
 fn a_blackout_beside_faulty_operators_needs_nobody() {
     let summary = campaign_of(Plan::blackout_beside_faulty, 0..32, 5);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    for path in ["fault.reboots", "fault.killed_anchors", "fault.kills", "lies.equivocate"] {
+    for path in
+        ["fault.reboots", "fault.killed_anchors", "fault.kills", "fault.denied_boots", "lies.equivocate"]
+    {
         assert!(summary.counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
     }
 }
@@ -83,6 +85,19 @@ fn sites_that_come_back_on_both_sides_of_an_opening_need_nobody() {
 #[test]
 fn a_reboot_of_the_early_nodes_ends_that_wait() {
     assert_eq!(run(&Plan::uneven_return(true), false).violation, None);
+}
+
+#[test]
+fn a_clock_that_is_ahead_for_a_moment_after_a_blackout_stops_no_later_interval() {
+    assert_eq!(run(&Plan::blackout_with_a_fast_clock(), false).violation, None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: missed-restore-waits")]
+fn a_peer_that_has_missed_a_restore_can_be_one_of_the_five() {
+    let [control, broken] = [false, true].map(|it| broken_rule(Plan::blackout_after_a_missed_restore(it)));
+    assert!(control.is_none() && matches!(broken, None | Some(Rule::Liveness)), "{control:?} {broken:?}");
+    assert_eq!(broken, None, "known issue: missed-restore-waits");
 }
 
 /// These strike before the recovery begins, while it fetches, and after it.

@@ -164,10 +164,12 @@ impl<E: Runtime> Worker<E> {
         // Under a cutoff that outlasts the notice, some interval always waits. That is a fault only once totals are late.
         let (full, cutoff) = (schedule.close(horizon), schedule.cutoff(configuration.settled));
         if self.now() >= if full > cutoff { full } else { cutoff.saturating_add(PUBLISHING_MS) } {
-            return Err(format!(
-                "it can open no more intervals until interval {} is published; run `gridsum status`",
-                configuration.settled
-            ));
+            let first = configuration.settled;
+            let why = match withheld.sitting_out.contains(&first) {
+                true => withheld.reason(first, &self.services.lives, &self.membership),
+                false => "run `gridsum status`".into(),
+            };
+            return Err(format!("it can open no more intervals until interval {first} is published; {why}"));
         }
         if !self.membership.may_open(configuration.foreseen, true) {
             return Err(crate::membership::io::disowner::UNCHECKED.into());

@@ -29,7 +29,8 @@ pub enum Unaware {
 }
 
 impl Plan {
-    /// All sites lose power at any moment from the close to the totals. Up to `f` operators lie in any way, or stay dark.
+    /// All sites lose power at any moment from the close to the totals. Up to `f` operators stay dark, or lie in any way.
+    /// In every other seed, liars say that they have not booted.
     pub fn blackout_beside_faulty(seed: u64) -> Self {
         let mut draft = Self::draft(seed).with_one_long_interval();
         for _ in 0..draft.rng.random_range(1..=draft.plan.threshold.faults()) {
@@ -43,6 +44,10 @@ impl Plan {
         // Without a first start, a record has no life, and a boot before its first line would pass for one.
         draft.strike(everyone, Effect::Kill(Loss::Boot), Start::At(0), Some(100));
         let at_ms = draft.rng.random_range(schedule.close(0)..schedule.cutoff(0) + 3_000);
+        let liars = draft.plan.hosts_of(draft.plan.operators(|role| matches!(role, Role::Liar(_))));
+        if seed.is_multiple_of(2) {
+            draft.strike(liars, Effect::DenyBoots, Start::At(0), None);
+        }
         if draft.rng.random() {
             let held = Effect::Withhold { to: everyone, kind: Cue::Vote };
             draft.strike(everyone, held, Start::At(0), Some(at_ms + 100));
@@ -70,6 +75,39 @@ impl Plan {
             draft.strike(early, Effect::Kill(Loss::Boot), Start::At(schedule.cutoff(1) + 20_000), Some(200));
         }
         draft.plan.owes_receipts = false;
+        draft.plan
+    }
+
+    /// Five of seven sites come back from a blackout. One node's clock is 40 s ahead for 3 s, and three more intervals open in 40 s.
+    pub fn blackout_with_a_fast_clock() -> Self {
+        let mut draft = Draft::of_seven().with_one_long_interval();
+        (draft.plan.schedule.interval_ms, draft.plan.intervals) = (12_000, 4);
+        draft.leave_dark(2);
+        let (at_ms, fast) = (draft.plan.schedule.cutoff(0) - 100, draft.split_honest(1).0);
+        draft.cut_power(draft.plan.everyone(), at_ms, 200);
+        draft.strike(fast, Effect::Skew { ahead_ms: 40_000 }, Start::At(at_ms + 100), Some(3_100));
+        draft.plan.owes_receipts = false;
+        draft.plan
+    }
+
+    /// One of seven operators is restored to before its last boot, while a peer is away. Five others note that. After a blackout,
+    /// that peer is one of the five that come back. It may have stayed instead.
+    pub fn blackout_after_a_missed_restore(is_missed: bool) -> Self {
+        let mut draft = Draft::of_seven().with_one_long_interval();
+        draft.plan.intervals = 2;
+        draft.strike(draft.plan.everyone(), Effect::Kill(Loss::Boot), Start::At(0), Some(100));
+        let dark = draft.cast_all(Role::Unreliable);
+        let ((restored, others), schedule) = (draft.split_honest(1), draft.plan.schedule);
+        let (away, at_ms) =
+            (others.iter().take(draft.plan.workers.into()).collect(), schedule.cutoff(1) - 100);
+        draft.strike(restored, Effect::Kill(Loss::Boot), Start::At(32_000), Some(200));
+        if is_missed {
+            draft.strike(away, Effect::Kill(Loss::Memory), Start::At(38_000), Some(at_ms + 100 - 38_000));
+        }
+        let machine = Loss::Machine { since_ms: 30_000, with_memory: false };
+        draft.strike(restored, Effect::Kill(machine), Start::At(40_000), Some(200));
+        draft.strike(draft.plan.hosts_of(dark), Effect::Kill(Loss::Memory), Start::At(at_ms), None);
+        draft.cut_power(draft.plan.everyone(), at_ms, 200);
         draft.plan
     }
 

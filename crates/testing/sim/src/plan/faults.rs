@@ -101,6 +101,8 @@ pub(crate) enum Effect {
     },
     /// The hosts' statuses all say that they are still checking reports.
     Dawdle,
+    /// The hosts' statuses all say that they are not cold.
+    DenyBoots,
     /// What the hosts send to these is late, by this much.
     Delay {
         to: Hosts,
@@ -186,6 +188,7 @@ impl Effect {
             Self::Lose { percent: 100, .. } => "fault.cut_links",
             Self::Lose { .. } => "fault.lossy_links",
             Self::Withhold { .. } => "fault.withheld_kinds",
+            Self::DenyBoots => "fault.denied_boots",
             Self::Dawdle => "fault.dawdlers",
             Self::Delay { .. } => "fault.slow_links",
         }

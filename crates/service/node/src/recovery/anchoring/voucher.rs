@@ -31,6 +31,9 @@ const PERIOD: Duration = Duration::from_millis(100);
 /// How often the cell is renewed while nothing changes.
 const RENEW_MS: u64 = 10_000;
 
+/// How many fields the cell has gained since its first format.
+const LATER_FIELDS: usize = 5;
+
 /// The content of the cell.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Acquaintance {
@@ -44,6 +47,8 @@ struct Acquaintance {
     /// What held, with its limit, before a break in the same run.
     disputed: Option<(Whole, UnixMs)>,
     kept: Option<Kept>,
+    /// The anchor's uptime when it became whole, by which that can be dated again.
+    whole_from_ms: Option<u64>,
 }
 
 /// A store that has had all of this worker's writes since some time, unless it has been restored.
@@ -56,9 +61,8 @@ pub(super) struct Kept {
 impl Acquaintance {
     /// Each field that an earlier format lacks is a zero.
     fn of(read: &Read) -> Option<Self> {
-        let padded =
-            |zeros| wire::decode_versioned(&[&read.cell.content[..], &[0; 4][..zeros]].concat()).ok();
-        [0, 3, 4].into_iter().find_map(padded)
+        let padded = |zeros| wire::decode_versioned(&[&read.cell.content[..], &vec![0; zeros]].concat()).ok();
+        (0..=LATER_FIELDS).find_map(padded)
     }
 
     /// A run without a break has kept its disk too, which is all that an earlier format says.
@@ -200,6 +204,7 @@ impl<E: Runtime> Voucher<E> {
             run: None,
             disputed: None,
             kept: None,
+            whole_from_ms: None,
         });
         Acquaintance::of(read).or(unused).filter(|it| record.has_had(it.life))
     }
@@ -236,13 +241,35 @@ impl<E: Runtime> Voucher<E> {
         if let Some((whole, limit)) = known.disputed.filter(|(whole, _)| whole.has_answered(seen.start()))
             && self.umpire.upholds(seen.about, limit).await
         {
-            return Some(Acquaintance { whole, peers_limit: Some(limit), disputed: None, ..known });
+            return Some(Acquaintance {
+                whole,
+                peers_limit: Some(limit),
+                disputed: None,
+                whole_from_ms: None,
+                ..known
+            });
         }
         let has_run_on = match known.peers_limit.filter(|_| known.whole.is_disputed(seen)) {
             Some(limit) => self.umpire.upholds(seen.about, limit).await,
             None => known.whole.has_answered(seen.start()),
         };
-        has_run_on.then_some(known)
+        if has_run_on { Some(self.redated(known, seen).await) } else { None }
+    }
+
+    /// A cell that was begun by a clock that was ahead would vouch for none of the intervals that opened before that time came.
+    async fn redated(&self, mut known: Acquaintance, seen: Sighting) -> Acquaintance {
+        let since = known.whole_from_ms.map(|up_ms| seen.limit().saturating_add(up_ms));
+        if let Some(since) = since.filter(|since| *since < known.whole.since)
+            && self.umpire.upholds(seen.about, seen.limit()).await
+        {
+            known
+                .kept
+                .iter_mut()
+                .filter(|kept| kept.since == known.whole.since)
+                .for_each(|kept| kept.since = since);
+            known.whole.since = since;
+        }
+        known
     }
 
     /// Writes the cell again. Returns since when the anchor has had no break, and since when it has kept its disk. `version` is
@@ -279,10 +306,18 @@ impl<E: Runtime> Voucher<E> {
         // An anchor of an earlier version keeps its store's name when it starts on a damaged file.
         let is_newly_damaged = read.about.was_damaged && own.is_some_and(|it| it.run != run);
         let has_kept = !is_broken && !is_newly_damaged && read.cell.version >= *version;
-        let still_kept = own.filter(|_| has_kept).and_then(|it| it.kept_by(store));
+        let still_kept = unbroken.or(own).filter(|_| has_kept).and_then(|it| it.kept_by(store));
         let kept = still_kept.or(Some(Kept { store, since: now }));
-        let acquaintance =
-            |life, whole, peers_limit| Acquaintance { life, whole, peers_limit, run, disputed, kept };
+        let whole_from_ms = unbroken.map_or(Some(seen.about.up_ms), |known| known.whole_from_ms);
+        let acquaintance = |life, whole, peers_limit| Acquaintance {
+            life,
+            whole,
+            peers_limit,
+            run,
+            disputed,
+            kept,
+            whole_from_ms,
+        };
         let next = match (unbroken, own, machine.life) {
             (Some(known), _, life) => Some(acquaintance(
                 life.unwrap_or(known.life),

@@ -68,6 +68,11 @@ impl Sighting {
         self.about.start(self.answered)
     }
 
+    /// The limit on the anchor's start that this answer gives, by the node's clock.
+    pub fn limit(&self) -> UnixMs {
+        started_by(self.about.start(self.asked)[0], self.answered)
+    }
+
     /// A slow answer cannot show when the anchor started, and a limit that came from it would hide as much lost time.
     pub fn is_prompt(&self) -> bool {
         self.answered.abs_diff(self.asked) <= START_SLACK_MS

@@ -289,7 +289,12 @@ impl<E: Runtime> RoundSupervisor<E> {
 
     /// Publishes which rounds are withheld. If the disk is short of room, this has old reports removed early.
     fn withhold(&self, withheld: Withheld) {
-        let is_news = |interval: &&Interval| !self.withheld.borrow().sitting_out.contains(interval);
+        let is_news = |interval: &&Interval| {
+            let before = self.withheld.borrow();
+            let has_new_impasse =
+                withheld.impasses.contains_key(interval) && !before.impasses.contains_key(interval);
+            has_new_impasse || !before.sitting_out.contains(interval)
+        };
         for interval in withheld.sitting_out.iter().filter(is_news) {
             let reason = withheld.reason(*interval, &self.services.lives, &self.membership);
             tracing::warn!(interval, "sitting out: {reason}");

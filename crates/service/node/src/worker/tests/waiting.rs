@@ -372,6 +372,20 @@ fn a_cutoff_that_outlasts_the_notice_makes_a_worker_unready_only_once_totals_are
 }
 
 #[test]
+fn a_node_that_can_open_no_more_intervals_says_why_it_waits_in_the_first() {
+    Runner::default().start(async |context| {
+        let site = Site::with_terms(context, |terms| {
+            (terms.notice_intervals, terms.schedule) = (1, Schedule::new(INTERVAL_MS, INTERVAL_MS, 500));
+        })
+        .await;
+        site.worker.services.anchor.note_refusal(0, "its anchor says no".into());
+        site.wait_until(site.schedule().close(3)).await;
+        let why = site.worker.has_its_rounds().unwrap_err();
+        assert!(why.contains("can open no more") && why.ends_with("its anchor says no"), "{why}");
+    });
+}
+
+#[test]
 fn a_gateway_that_asks_about_tickets_beyond_the_horizon_is_told_to_send_the_good_ones() {
     Runner::default().start(async |context| {
         let site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
