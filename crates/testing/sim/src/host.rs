@@ -139,7 +139,8 @@ impl Host {
         state.clock_steps += u64::from(state.skew_ms != skew_ms);
         (state.skew_ms, state.lag_ms) = (skew_ms, lag_ms);
         // A process that starts during a jump ahead goes by the time that it inherits.
-        let inherits = skew_ms > 0 && is_jump(0, skew_ms) && self.record.lock().has_kept_time();
+        let has_time = || self.plan.recalls_time || self.record.lock().has_kept_time();
+        let inherits = skew_ms > 0 && is_jump(0, skew_ms) && has_time();
         if state.run.is_none() && !inherits {
             state.slowest_skew_ms = skew_ms;
         } else if !is_jump(state.slowest_skew_ms, skew_ms) || self.plan.may_start_on_a_wrong_clock() {

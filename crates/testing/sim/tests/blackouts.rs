@@ -100,6 +100,14 @@ fn a_peer_that_has_missed_a_restore_can_be_one_of_the_five() {
     assert_eq!(broken, None, "known issue: missed-restore-waits");
 }
 
+#[test]
+fn any_number_of_machines_that_boot_with_one_wrong_time_lose_no_reading_while_their_anchors_run() {
+    let broken = |count| Some((count, run(&Plan::boots_with_one_wrong_time(count), false).violation?));
+    assert_eq!((1..8).into_par_iter().filter_map(broken).collect::<Vec<_>>(), []);
+    let without = run(&Plan::boots_with_one_wrong_time(7).with_anchors(Anchors::Declined), false).violation;
+    assert!(without.is_some(), "the clocks did no harm");
+}
+
 /// These strike before the recovery begins, while it fetches, and after it.
 #[test]
 fn a_recovery_is_taken_up_again_after_a_restart_at_any_moment() {

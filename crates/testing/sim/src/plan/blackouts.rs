@@ -90,6 +90,17 @@ impl Plan {
         draft.plan
     }
 
+    /// So many of seven machines boot just before interval 1 opens, with their clocks a minute ahead for 17 s. Anchors stay up.
+    pub fn boots_with_one_wrong_time(count: usize) -> Self {
+        let mut draft = Draft::of_seven().with_one_long_interval();
+        (draft.plan.intervals, draft.plan.recalls_time) = (2, true);
+        draft.add_every_meter(1);
+        let (booted, at_ms) = (draft.split_honest(count).0, draft.plan.schedule.opening(1) - 2_000);
+        draft.strike(booted, Effect::Kill(Loss::Boot), Start::At(at_ms), Some(200));
+        draft.strike(booted, Effect::Skew { ahead_ms: 60_000 }, Start::At(at_ms + 100), Some(17_000));
+        draft.plan
+    }
+
     /// One of seven operators is restored to before its last boot, while a peer is away. Five others note that. After a blackout,
     /// that peer is one of the five that come back. It may have stayed instead.
     pub fn blackout_after_a_missed_restore(is_missed: bool) -> Self {

@@ -12,6 +12,7 @@ mod voucher;
 mod whole;
 
 pub use first::FirstAnchor;
+pub(crate) use voucher::kept_time;
 
 use super::lives::Clearance;
 use super::tail::{Returned, TailKey};

@@ -16,6 +16,7 @@ use super::{Refill, Umpire, follow, permit, read_vouched, shows_silence};
 use crate::membership::Membership;
 use crate::recovery::clock::MonotonicMs;
 use crate::recovery::lives::{Clearance, committees};
+use crate::recovery::participation::KeptTime;
 use crate::round::supervisor::Withheld;
 use crate::worker::services::Services;
 use crate::{Life, Runtime};
@@ -32,7 +33,7 @@ const PERIOD: Duration = Duration::from_millis(100);
 const RENEW_MS: u64 = 10_000;
 
 /// How many fields the cell has gained since its first format.
-const LATER_FIELDS: usize = 5;
+const LATER_FIELDS: usize = 6;
 
 /// The content of the cell.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -49,6 +50,8 @@ struct Acquaintance {
     kept: Option<Kept>,
     /// The anchor's uptime when it became whole, by which that can be dated again.
     whole_from_ms: Option<u64>,
+    /// The worker's time at the anchor's uptime, for its next boot.
+    time: Option<KeptTime>,
 }
 
 /// A store that has had all of this worker's writes since some time, unless it has been restored.
@@ -205,6 +208,7 @@ impl<E: Runtime> Voucher<E> {
             disputed: None,
             kept: None,
             whole_from_ms: None,
+            time: None,
         });
         Acquaintance::of(read).or(unused).filter(|it| record.has_had(it.life))
     }
@@ -283,6 +287,8 @@ impl<E: Runtime> Voucher<E> {
     ) -> Option<(Option<Whole>, Option<Kept>)> {
         let asked = self.services.monotonic_ms();
         let (read, seen) = self.read(client).await?;
+        let time = self.services.clock.heritable_ms(self.services.monotonic_ms());
+        let time = time.map(|time| KeptTime { time, uptime_ms: seen.about.up_ms });
         self.services.anchor.first.lock().take_if(|first| first.has_ended(seen));
         self.note_use(read.about, Acquaintance::of(&read));
         let (own, now, store) = (self.own(&read, seen), seen.answered, read.about.store);
@@ -317,6 +323,7 @@ impl<E: Runtime> Voucher<E> {
             disputed,
             kept,
             whole_from_ms,
+            time,
         };
         let next = match (unbroken, own, machine.life) {
             (Some(known), _, life) => Some(acquaintance(
@@ -360,6 +367,13 @@ impl<E: Runtime> Voucher<E> {
         let anchor = &self.services.anchor;
         anchor.whole_since().filter(|_| *anchor.written.lock() == Some(read.cell.stamp()))
     }
+}
+
+/// The time that an earlier boot left at the anchor, and the uptime now, if the anchor has run since.
+pub(crate) async fn kept_time<E: Runtime>(services: &Services<E>) -> Option<(KeptTime, u64)> {
+    let read = services.anchor.client.as_ref()?.read(Topic::Machine).await;
+    let held = Acquaintance::of(&read).filter(|it| it.run == Some(read.about.run))?;
+    Some((held.time?, read.about.up_ms))
 }
 
 /// Gives a blank anchor something to remember. One that cannot is given no permit, and so never makes a restart wait.

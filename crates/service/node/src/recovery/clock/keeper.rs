@@ -4,6 +4,7 @@ use super::trust::ClockEvidence;
 use crate::Runtime;
 use crate::membership::Membership;
 use crate::peers::heartbeats::Heartbeats;
+use crate::recovery::anchoring;
 use crate::storage::StoreError;
 use crate::worker::services::Services;
 use gridsum_protocol::{Interval, UnixMs};
@@ -11,6 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const PERIOD: Duration = Duration::from_millis(100);
+/// How long a start after a boot waits for the anchor's uptime. Meters need the worker's time even while that is down.
+const RECALL: Duration = Duration::from_secs(2);
 /// How often the time is left to the next process.
 const REVIEWS_PER_NOTE: usize = 5;
 
@@ -31,6 +34,17 @@ impl<E: Runtime> Timekeeper<E> {
         heartbeats: Heartbeats,
     ) -> Result<Self, StoreError> {
         let unfinished = services.archive.unfinished().await?.into_iter().max();
+        let record = &services.participation;
+        let has_booted = record.assured_for_ms(services.monotonic_ms()).is_some() && !record.is_first_start();
+        if has_booted && services.clock.offered_ms().is_none() {
+            tokio::select! {
+                biased;
+                kept = anchoring::kept_time(&services) => {
+                    kept.into_iter().for_each(|(kept, uptime_ms)| services.clock.recall(kept, uptime_ms))
+                }
+                () = services.context.sleep(RECALL) => {}
+            }
+        }
         let mut keeper = Self { services, membership, heartbeats, unfinished, believed: true };
         keeper.review();
         Ok(keeper)

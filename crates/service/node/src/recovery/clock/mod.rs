@@ -32,21 +32,27 @@ impl<E: Runtime> WorkerClock<E> {
     pub fn new(context: E, hook: Arc<dyn FaultHook>, record: &Participation) -> Self {
         let clock = Self { context, hook, trust: RwLock::default() };
         let (monotonic_ms, uptime_ms) = clock.with_uptime(record);
-        let inherited = record.kept_time().and_then(|kept| {
-            let age_ms = uptime_ms.checked_sub(kept.uptime_ms).filter(|age_ms| *age_ms < HOLD_MS)?;
-            Some(ClockReading { wall_ms: kept.time.saturating_add(age_ms), monotonic_ms })
-        });
+        let inherited = record.kept_time().and_then(|kept| carried(kept, uptime_ms, monotonic_ms));
         Self { trust: Trust::inheriting(inherited).into(), ..clock }
     }
 
-    /// Leaves the offered time to the next process. On probation that inherits the former time, and so the probation.
+    /// Leaves the offered time to the next process.
     fn bequeath(&self, record: &Participation) {
         let (monotonic_ms, uptime_ms) = self.with_uptime(record);
-        let offered = Some(self.trust.read())
-            .filter(|it| !it.is_on_probation())
-            .and_then(|it| it.offered_ms(monotonic_ms));
-        if let Some(time) = offered {
+        if let Some(time) = self.heritable_ms(monotonic_ms) {
             record.keep_time(KeptTime { time, uptime_ms });
+        }
+    }
+
+    /// The offered time. On probation the next process inherits the former time, and so the probation.
+    pub fn heritable_ms(&self, at: MonotonicMs) -> Option<UnixMs> {
+        Some(self.trust.read()).filter(|it| !it.is_on_probation()).and_then(|it| it.offered_ms(at))
+    }
+
+    /// Takes the time that was kept by the anchor's uptime, which is now as given.
+    fn recall(&self, kept: KeptTime, uptime_ms: u64) {
+        if let Some(recalled) = carried(kept, uptime_ms, self.monotonic_ms()) {
+            self.trust.write().recall(recalled);
         }
     }
 
@@ -139,6 +145,12 @@ impl<E: Runtime> WorkerClock<E> {
             }
         }
     }
+}
+
+/// A kept time at a later uptime, unless it is too old to go by.
+fn carried(kept: KeptTime, uptime_ms: u64, monotonic_ms: MonotonicMs) -> Option<ClockReading> {
+    let age_ms = uptime_ms.checked_sub(kept.uptime_ms).filter(|age_ms| *age_ms < HOLD_MS)?;
+    Some(ClockReading { wall_ms: kept.time.saturating_add(age_ms), monotonic_ms })
 }
 
 #[cfg(test)]

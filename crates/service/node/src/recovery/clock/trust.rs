@@ -16,6 +16,9 @@
 //! `2f` peers that agree and offer no other, or as a jump would be. The next process **inherits** the offered time. If its
 //! wall clock has left that, it has jumped, and rounds open by the inherited time once `f + 1` peers offer the same.
 //!
+//! A boot has no such process, but it may **recall** the time from the uptime of an anchor that has run on. That is inherited too.
+//! But an anchor may have been paused, so it makes no report earlier by itself, and is dropped unless peers soon offer the same.
+//!
 //! Until then its lane does not end before `2f` peers' clocks show the cutoff too, since `2f` ended lanes end admission for all.
 //!
 //! A jump from before the first interval may be the correction of clocks that were never set, and must then be followed at once.
@@ -33,6 +36,8 @@ pub const CLOCK_STEP_MS_MAX: u64 = 10_000;
 const AGREEMENT_MS: u64 = 5_000;
 /// How long a jump that no peer can confirm must hold: time for NTP to undo it, or for a person to answer the alert.
 pub(super) const HOLD_MS: u64 = 15 * 60_000;
+/// How long `2f` peers are heard, without bearing out a time that was recalled, before that is dropped.
+const RECALL_MS: u64 = 5_000;
 /// At a start, a wall clock that shows an outage this short is believed at once.
 const OUTAGE_MS_FREE: u64 = 2 * 60_000;
 /// After a longer outage, the wall clock must hold steady for the excess divided by this. So a true outage is made only
@@ -85,6 +90,10 @@ pub(super) struct Trust {
     is_borne_out: bool,
     /// The time that the last process offered. Alone it opens no round, since the machine may have stood still.
     inherited: Option<ClockReading>,
+    /// Whether that came from the anchor, and no time is trusted yet.
+    is_recalled: bool,
+    /// Since when `2f` peers have been heard meanwhile.
+    recall_heard_ms: Option<MonotonicMs>,
     /// The first reading since the wall clock last stepped. It shows how long the clock has held steady.
     holding: Option<ClockReading>,
     /// The last reading that `f + 1` wall clocks showed, this one among them.
@@ -104,8 +113,19 @@ impl Trust {
         Self { inherited, ..Self::default() }
     }
 
-    /// The time of day: the wall clock, unless it has jumped.
+    /// Takes the time by the anchor's uptime, unless a process has left one.
+    pub fn recall(&mut self, recalled: ClockReading) {
+        self.is_recalled = self.inherited.is_none();
+        self.inherited.get_or_insert(recalled);
+    }
+
+    /// The time of day, by which reports are stamped.
     pub fn time(&self, now: ClockReading) -> UnixMs {
+        self.steady_time(now).max(if self.is_recalled { now.wall_ms } else { 0 })
+    }
+
+    /// The wall clock, unless it has jumped.
+    fn steady_time(&self, now: ClockReading) -> UnixMs {
         self.kept_ms(now.monotonic_ms)
             .filter(|kept_ms| kept_ms.abs_diff(now.wall_ms) > CLOCK_STEP_MS_MAX)
             .unwrap_or(now.wall_ms)
@@ -155,10 +175,11 @@ impl Trust {
     ///
     /// A signed time never expires, so those of operators whose clocks were wrong in different years would add up.
     pub fn vouched_ms(&self, now: ClockReading) -> UnixMs {
-        let lead_ms = self.limit_ms(now.monotonic_ms).map(|limit_ms| self.time(now).saturating_sub(limit_ms));
+        let lead_ms =
+            self.limit_ms(now.monotonic_ms).map(|limit_ms| self.steady_time(now).saturating_sub(limit_ms));
         match self.trusted.or(self.inherited) {
             Some(_) if lead_ms > Some(CLOCK_STEP_MS_MAX) => 0,
-            Some(_) => self.time(now),
+            Some(_) => self.steady_time(now),
             None => self.seconded.map_or(0, |seconded| seconded.carried_to(now.monotonic_ms)),
         }
     }
@@ -181,7 +202,7 @@ impl Trust {
     pub fn review(&mut self, now: ClockReading, evidence: &ClockEvidence) {
         self.holding.take_if(|first| !now.agrees_with(*first));
         let held_ms = now.monotonic_ms.saturating_sub(self.holding.get_or_insert(now).monotonic_ms);
-        let goes_by_disk = self.trusted.is_none() && self.time(now) == now.wall_ms;
+        let goes_by_disk = self.trusted.is_none() && self.steady_time(now) == now.wall_ms;
         let hold_ms = match goes_by_disk {
             false => HOLD_MS,
             true => (evidence.outage_ms.saturating_sub(OUTAGE_MS_FREE) / OUTAGE_PER_HOLD).min(HOLD_MS),
@@ -223,6 +244,16 @@ impl Trust {
             (self.trusted, self.holding) = (Some(now), Some(now));
         }
         self.bear_out(evidence);
+        self.review_recall(now.monotonic_ms, evidence);
+    }
+
+    /// Otherwise one anchor that had lost time could keep five nodes from any time, after a blackout.
+    fn review_recall(&mut self, now: MonotonicMs, evidence: &ClockEvidence) {
+        self.is_recalled &= self.trusted.is_none();
+        let is_heard = self.is_recalled && evidence.peers.len() + 1 >= evidence.quorum;
+        if is_heard && now >= *self.recall_heard_ms.get_or_insert(now) + RECALL_MS {
+            (self.inherited, self.is_recalled) = (None, false);
+        }
     }
 
     /// Trusts and offers the time that is kept, if peers bear it out. Any `2f` include one of `f + 1` that saw a jump.

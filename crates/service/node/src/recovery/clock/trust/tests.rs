@@ -303,3 +303,25 @@ fn a_machine_that_boots_does_not_go_by_a_jump_that_three_peers_ignore() {
 fn five_machines_that_boot_with_one_time_go_by_it_whatever_the_other_two_offer() {
     assert_eq!(after_a_boot([vec![(60_000, None); 4], vec![(60_000, Some(0)); 2]].concat()), [60_000; 2]);
 }
+
+fn recalling(ahead_ms: i64, peers: Vec<(i64, Option<i64>)>) -> Worker {
+    let mut worker = Worker { peers, ..Worker::default() };
+    worker.trust.recall(ClockReading { wall_ms: TRUE_MS.saturating_add_signed(ahead_ms), monotonic_ms: 0 });
+    worker
+}
+
+#[test]
+fn five_machines_that_boot_with_one_time_go_by_the_one_that_their_anchors_have_kept() {
+    let mut worker = recalling(0, [vec![(60_000, Some(0)); 4], vec![(60_000, Some(60_000)); 2]].concat());
+    assert_eq!([1, 60].map(|seconds| worker.run(60_000, seconds)), [Some(0); 2]);
+}
+
+/// The anchor was paused for a minute. Peers have stayed up, or have booted in a blackout and offer nothing.
+#[test]
+fn a_time_from_an_anchor_that_has_lost_some_makes_no_report_earlier_and_soon_gives_way() {
+    for (offer, seconds) in [(Some(0), 1), (None, 7)] {
+        let mut worker = recalling(-60_000, vec![(0, offer); 4]);
+        assert_eq!(worker.trust.time(ClockReading { wall_ms: TRUE_MS, monotonic_ms: 0 }), TRUE_MS);
+        assert_eq!((worker.run(0, seconds), worker.offer()), (Some(0), Some(0)));
+    }
+}
