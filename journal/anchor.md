@@ -137,7 +137,7 @@ An anchor can only make its own node absent, unless it also vouches falsely. It 
 | It returns without its key folder from a clone that five peers never heard, or from [a spare that started blank before the first interval](bugs/bug-early-spare.md), or [whose clock showed the last two minutes before it](bugs/bug-unset-clock-passes-for-first-start.md). | only if that had another anchor, or the anchor has lost its disk since |
 | It is restored, and [other honest machines are restored or boot in the same interval](bugs/bug-booted-together.md), or [lose their disks](bugs/bug-blackout-and-lost-disk.md). | only if its anchor goes back too. Beside two such machines, [a restored anchor is worse than none](bugs/bug-restored-site-passes-for-blackout.md). |
 | It is still running, or only paused, while [its anchor vouches for a spare](bugs/bug-move-waits.md). | only if the anchor goes back too |
-| It is restored, and its anchor's address has led to another anchor for a while, within one boot. | only if the first ran on, and has the address again |
+| It is restored, and its anchor's address has led to another anchor for a while, within one boot. | only if the first has the address again, and ran on or [passes for one after a blackout](bugs/bug-restored-site-passes-for-blackout.md) |
 | It is restored, and its anchor is resumed with its memory. | only if the anchor's uptime shows under 2 s of lost time, as when a hypervisor winds it on |
 
 ### The finer rules
@@ -151,6 +151,6 @@ An anchor can only make its own node absent, unless it also vouches falsely. It 
 - Lives are noted anew in each epoch. A node needs five peers to note its new life if three name another, or it is in doubt or first starts late. A start before the first interval needs no peer's word on lives, but until the last two minutes peers must bear out the clock that shows it.
 - An anchor vouches only if it served this record's latest life, which peers had accepted, and beside four peers that knew of no strange life. Another address of the anchor counts as a move. A process that serves on its word outlasts a restart of the anchor, if it finds its own last write there.
 - If it ran before the operator's key was made, the key folder names that run as the **first anchor**. For 30 days that vouches for the first blank machine to use it. Until one has, a blank machine with any other anchor needs five peers, even on time. One on time does not if a later run has locked the same folder in the same boot, since the first has then ended.
-- An anchor has had a break if it seems to have started later, by the node's clock or its own. If only its own says so, the clocks of four peers can overrule it. In the same run of the anchor, they can also overrule a break once neither clock shows it.
+- An anchor has had a break if it seems to have started later, by the node's clock or its own. If only its own says so, the clocks of four peers can overrule it. In the same run of the anchor, they can also overrule a break once neither clock shows it, and date the cell's beginning earlier.
 - If it vouches for an interval and has no cell for it, a rebuilt machine need not sit out.
 - It may forget that it vouched for a spare. So a node that was down for 5 s counts its start as a boot, if its anchor has since had a break, served another machine or been declined.

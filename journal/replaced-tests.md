@@ -900,7 +900,7 @@ An office that we started late beside one of those runs gave the same error, so 
 
 ## With the count of five
 
-No limit, timing, workload or seed changed.
+No limit, timing, workload or seed of a fault test changed. The cap on the manual's words, which is none, rose from 59,000 to 60,000.
 
 | test | change |
 |---|---|
@@ -908,7 +908,7 @@ No limit, timing, workload or seed changed.
 | that of simulator-inherits-no-time | It is now a test of the simulator's own, with its seed and two more. |
 | the simulator's judge | A process that inherits a time, and starts during a jump ahead, [is judged by the time from before](bugs/bug-simulator-inherits-no-time.md), as one that runs through it is. |
 | the simulator's anchor | One that is resumed with its memory keeps its run, as a real one does. That is stricter. |
-| every liar | It says that it is cold, which helps a restored node to the count. That is stricter for safety. Tests of liveness have absent operators too. |
+| every liar | It says that it is cold, which helps a restored node to the count. That is stricter for safety. An internal review found it weaker for liveness, so in every other blackout liars deny their boots. |
 | `a_damaged_file_is_kept_and_its_sound_part_is_used` | It demanded that the store keep its name, which [was a bug](bugs/bug-damaged-anchor-allows-count.md). It now demands a new one, and the same cells. |
 | `a_blackout_beside_faulty_operators_needs_nobody`, which is new | Its machines [now have a first start](five-cold-operators.md#what-the-first-design-got-wrong). The three seeds that failed without one are a test. |
 | the aggregator's tests of annexes | Peers no longer take one, so it is put in every log, and not only its author's. They demand the same totals. |

@@ -78,11 +78,12 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 - [forgetful-anchor-waits](bug-forgetful-anchor-waits.md): a node waits if its anchor has restarted too.
 - [fork-blocks-recovery](bug-fork-blocks-recovery.md): a liar's fork can keep a node with a lost disk from recovering.
+- [missed-restore-waits](bug-missed-restore-waits.md): a peer that has missed a restore cannot be one of five.
 - [uneven-return-waits](bug-uneven-return-waits.md): sites that come back on both sides of an opening wait.
 
 ### Limits
 
-- [boots-follow-jump](bug-boots-follow-jump.md): four machines that boot during a jump of the clocks drop readings.
+- [boots-follow-jump](bug-boots-follow-jump.md): five machines that boot with their anchors during a jump of the clocks drop readings.
 - [restored-before-shelved](bug-restored-before-shelved.md): an anchor gives back only what is on its shelf.
 - [restored-site-passes-for-blackout](bug-restored-site-passes-for-blackout.md): a restored site, two liars and two more boots pass for a blackout.
 
@@ -113,6 +114,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [evidence-fetched-at-every-start](bug-evidence-fetched-at-every-start.md): each start fetched all peers' evidence again.
 - [false-alarm-of-a-blank-anchor](bug-false-alarm-of-a-blank-anchor.md): a node said that a sound anchor had lost data.
 - [far-node-gets-no-list](bug-far-node-gets-no-list.md): an operator over a second away never got the lists that it had missed.
+- [fast-clock-doubts-later-intervals](bug-fast-clock-doubts-later-intervals.md): a clock that was ahead at a boot stopped later intervals.
 - [floor-outlasts-rejoin](bug-floor-outlasts-rejoin.md): `rejoin --accept-risk` could not pass the anchor's floor.
 - [force-seal-claims-success](bug-force-seal-claims-success.md): `force-seal` said that a worker had sealed when it had not.
 - [forced-seal-forgotten](bug-forced-seal-forgotten.md): a restore hides a forced seal, and the votes that followed it.
@@ -179,6 +181,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
 - [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
 - [stall-fills-tails](bug-stall-fills-tails.md): after a stall the anchor kept no tail of the live rounds.
+- [status-hides-remedy](bug-status-hides-remedy.md): a node's status stopped naming the remedy once all totals waited.
 - [stuck-interval-blocks-recovery](bug-stuck-interval-blocks-recovery.md): behind a stuck interval, a lost log was never recovered.
 - [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
 - [thin-anchor-link](bug-thin-anchor-link.md): a thin link to the anchor jammed.

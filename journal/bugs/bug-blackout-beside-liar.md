@@ -8,6 +8,6 @@
 
 **Fix.** [Five operators that have all booted go on](../five-cold-operators.md), if their anchors have kept their disks. A proved forker is not waited for, and peers repeat the proof.
 
-**Tests.** `a_blackout_beside_faulty_operators_needs_nobody` in the simulator, and `five_cold_operators_go_on_five_seconds_after_they_have_met` with its neighbours. Six mutants each take one safeguard away.
+**Tests.** `a_blackout_beside_faulty_operators_needs_nobody` in the simulator, and `five_cold_operators_go_on_five_seconds_after_they_have_met` with its neighbours. Seven mutants each take one safeguard away.
 
 **Cost.** [A limit](bug-restored-site-passes-for-blackout.md), 5 s, and peer protocol 15. [An uneven return](bug-uneven-return-waits.md) still waits.

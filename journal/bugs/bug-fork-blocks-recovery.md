@@ -14,5 +14,7 @@ The same wait comes with no liar, if a batch of 1,024 entries or more reached on
 
 - Have the anchor keep every followed head. That is about 300 KB in each interval, which a stuck one would let pile up.
 - Fetch each lane newest batch first, as a seal's branches are. With no reports at hand all ids must travel, which is several times the bytes, in every recovery.
+- Fetch only each lane's chain of links newest first, at about 150 bytes a batch, and follow no batch that is off it. That needs a new message, and a way to follow a lane that is frozen.
+- Recover as now, and begin again from an empty log once a lane is found to be on the wrong branch, fetching only that lane newest first. It costs nothing without a fork, and is the one to try.
 
 **Tests.** `a_lost_log_is_recovered_though_peers_follow_another_branch_of_a_lane` was the expected failure, and passes. `so_is_one_whose_branch_its_peers_have_though_the_liar_offers_it_another` is expected to fail.
