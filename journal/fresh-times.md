@@ -62,4 +62,4 @@ A cutoff is long if it is over both the lesser of 120 s and half an interval, an
 
 A node signs 4,096 nonces a second alone, and beyond that up to 64 together. A request has room for the lone answer in odd rounds, and for the shared one in even rounds. A gateway gathers up to 16 trees of 4,096 for 100 ms, and keeps half of those places for requests that are padded in full. Up to 256 more whose answers must fit a small modem share signatures by 64s. Readings whose caller vouches for them, and recordings, need no ceiling.
 
-**A head-end must poll about every 45 minutes,** since both bounds allow the uptime to drift by a 32nd. [A declared drift](one-sender.md#traffic-that-went) lengthens only the floor's life. [Measured](mailboxes.md#how-often), an hour loses nothing, and four hours over half.
+**A head-end must poll about every 45 minutes,** since both bounds allow the uptime to drift by a 32nd. [A declared drift](one-sender.md#traffic-that-went) lets the floor reach forward, and the ceiling back, for up to a day. Without it, [as measured](mailboxes.md#how-often), an hour loses nothing, and four hours over half.

@@ -44,7 +44,7 @@ The head-end is a gateway with `--no-direct`, so [that limit](bugs/bug-rival-han
 
 [The reckoning](fresh-times.md) of 45 minutes was safe, and a little short. A signed time reaches 48 minutes each way, so two visits cover up to 96. A boot or a rotation leaves only the later visit, whose ceiling reaches back about an hour.
 These runs have an exact uptime and samples on the boundary, so an hour has no margin, and 45 minutes has. No period misdates a reading: one that cannot be dated is not signed.
-Four hours would need a declared drift for the ceiling too. That is a new rule, and was not built.
+Four hours [need a declared drift](bugs/bug-rare-polls-lose-readings.md).
 
 ## Cost
 

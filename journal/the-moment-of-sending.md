@@ -22,10 +22,10 @@ The timetable is that of the interval's committee, or of an announced one if tha
 
 | the meter | leaves | under 30 and 60 s | under 96 and 110 s |
 |---|---|--:|--:|
-| is polled, and reads CSV or Home Assistant | at the window's end | 30 s | 96 s |
+| is polled, and reads CSV or Home Assistant | at 15/16 of the window, since its clock may be behind the head-end's | 28 s | 90 s |
 | reads those on a link that it is told of, or under a cutoff of less than 60 s | in a window that begins 21 s late, or 35% of the cutoff if that is less | 21 to 46 s | 21 to 96 s |
 | reads those otherwise | from 13/24 of the cutoff | 32.5 to 46 s | 60 to 96 s |
-| reads telegrams, or is firmware | in the window, once the reading is confirmed; if polled, by the window's end | 0 to 30 s | 0 to 96 s |
+| reads telegrams, or is firmware | in the window, once the reading is confirmed; if polled, by 15/16 of it | 0 to 30 s | 0 to 96 s |
 
 In the first three rows, and in any visit, the interval ends with the last sample if no later one has come by that moment.
 

@@ -14,7 +14,7 @@
 **Test.** `a_meter_whose_committee_is_only_announced_loses_no_reading` is expected to fail.
 
 **Fixed on Linux.** A new `run` asks at its start for the proof that its committee was adopted, and `submit` after its first refusal. If the gateways and three operators deny that, the program ends and names `for-meters.toml`. The unit starts it again, so it goes on by itself after the adoption.
-A gateway that was given the same file denies it too. So a meter that has only gateways or a head-end is refused at its first reading, which stays in the outbox for the right file. `init` is given no committee, and has no network.
+A gateway that was given the same file denies it too. So a meter that has only gateways or a head-end, or must spare a shared link, is refused at its first reading, which stays in the outbox for the right file. `init` is given no committee, and has no network.
 `a_file_that_the_operators_have_not_adopted_is_refused_at_the_start_before_any_reading_is_lost` and the test after it fail without this. It costs a new meter one handover's bytes.
 
 **Rejected on paper.** The ceremony's file could carry the earlier committees in comments, which would serve firmware too. But every meter with that file, years later too, would then start from retired keys.

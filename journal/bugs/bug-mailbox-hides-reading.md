@@ -8,7 +8,7 @@
 
 **Cause.** Rows get a fixed moment, halfway to the cutoff, which hides their pace. That is 27 minutes under a cutoff of 50. Any meter with few samples, firmware too, could wait as long for one that would confirm its reading.
 
-**Fix.** While its mailbox is read, [a meter waits for no sample beyond the window's end](../the-moment-of-sending.md). The fixed moment is then just that end, so no earlier visit shows the pace.
+**Fix.** While its mailbox is read, [a meter waits for no sample beyond the window's end](../the-moment-of-sending.md). The fixed moment is then just before that end, so no earlier visit shows the pace.
 
 **Test.** `a_visit_at_the_windows_end_gets_the_reading_whatever_the_source` and `no_earlier_visit_shows_the_pace_of_a_source_that_may_follow_the_load`.
 

@@ -46,6 +46,8 @@ pub struct MeterDaemon {
     has_reading: bool,
     /// The readings that they have given, until the caller is told what became of each.
     untold: BTreeMap<Interval, i64>,
+    /// The last one's interval, if the meter may have signed for that long ago. A recording that grows has many such.
+    forgotten: Option<Interval>,
 }
 
 /// How the sending of one reading ended.
@@ -100,6 +102,7 @@ impl MeterDaemon {
             uptime_ms,
             has_reading: false,
             untold: BTreeMap::new(),
+            forgotten: None,
         };
         daemon.prune()?;
         Ok(daemon)
@@ -320,6 +323,9 @@ impl MeterDaemon {
         for &interval in self.untold.keys().filter(|it| !failed.contains(it)) {
             tell(self.unsent(interval, false, "it was withdrawn, or its receipt is gone".into()));
         }
+        if let Some(interval) = self.forgotten {
+            tell(self.unsent(interval, false, Error::Forgotten.to_string()));
+        }
         if let Some(error) = disk_failure {
             Err(error)
         } else if self.has_reading {
@@ -372,12 +378,20 @@ impl MeterDaemon {
     /// A gateway that was itself given that file knows of no adoption either. So its word is enough only once it has turned a
     /// report away for its epoch.
     fn refuse_early_committee(&self) -> Result<(), DaemonError> {
+        if !self.home.peek(|meter| meter.may_be_early()) {
+            return Ok(());
+        }
         let is_early = self.device(|device| {
             let is_turned_away = !self.uplink.last_told(Notice::WrongEpoch).is_empty()
                 || device.refusals().any(|(_, notice)| notice == Notice::WrongEpoch);
             device.is_adoption_denied() && (self.uplink.network().direct || is_turned_away)
-        })?;
-        if is_early { Err(DaemonError::NotAdopted(self.home.peek(|meter| meter.epoch()))) } else { Ok(()) }
+        });
+        // Trouble with the folder must not end a live meter.
+        if is_early.unwrap_or(false) {
+            Err(DaemonError::NotAdopted(self.home.peek(|meter| meter.epoch())))
+        } else {
+            Ok(())
+        }
     }
 
     fn keep_floor(&mut self) -> Result<(), HomeError> {
@@ -515,6 +529,7 @@ impl MeterDaemon {
             self.has_reading |= matches!(entry, Entry::Reading { .. } | Entry::Refused(..));
             match entry {
                 Entry::Reading { interval, wh } => {
+                    self.forgotten = None;
                     self.untold.insert(interval, wh);
                     self.reuse_receipt(interval)?;
                 }
@@ -522,7 +537,10 @@ impl MeterDaemon {
                 Entry::Refused(interval, refusal) => {
                     tracing::warn!(interval, "a reading is not sent: {refusal}");
                     let is_final = matches!(refusal, Error::SecondReading | Error::OutOfRange);
-                    self.outcomes.push(self.unsent(interval, is_final, refusal.to_string()));
+                    match refusal {
+                        Error::Forgotten => self.forgotten = Some(interval),
+                        _ => self.outcomes.push(self.unsent(interval, is_final, refusal.to_string())),
+                    }
                 }
             }
         }

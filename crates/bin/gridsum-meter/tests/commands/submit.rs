@@ -665,6 +665,22 @@ fn a_recording_whose_reading_the_meter_refuses_is_no_success() {
     assert!(said.contains("already signed a different reading"), "{said}");
 }
 
+#[test]
+fn one_whose_first_intervals_are_forgotten_is_a_success_if_a_later_reading_is_saved() {
+    for (given_up, code) in [(0, 0), (1, 3)] {
+        let site = Site::new(World::with_interval(2000));
+        let (first, home) = (site.last_closed() - 5, site.home());
+        let config = gridsum_meter::Identity::load(&site.path("meter")).unwrap();
+        let config = gridsum_meter::Config::new(config.meter, config.class, config.secret);
+        home.with(|meter| gridsum_meter::Meter::format(meter.storage(), &config, Some(first + given_up)))
+            .unwrap();
+        let last_s = site.world.trusted().schedule().close(first + 1) / 1000;
+        fs::write(site.path("rows"), format!("{}{last_s},1031,0\n", site.rows(first, 23))).unwrap();
+        let mut run = site.command(&format!("run --csv --gateway {} --no-direct", site.gateway));
+        expect(code, run.stdin(fs::File::open(site.path("rows")).unwrap()));
+    }
+}
+
 /// The committee in the meter's file is only announced.
 fn site_with_early_file(mut world: World) -> Site {
     world.announce(10);

@@ -38,12 +38,12 @@ impl<S: Storage> Meter<S> {
 
     /// The moment beyond which a reading waits for no sample.
     ///
-    /// A head-end may come only once, at the window's end. And where samples may follow the load, the reading leaves at just
+    /// A head-end may come only once, at the window's end by a clock that is a little ahead. And where samples may follow the load, the reading leaves at just
     /// this moment, which does not depend on them.
     fn latest_moment(&self, interval: Interval) -> UnixMs {
         let schedule = self.shortest_timetable(interval);
         if self.is_being_read {
-            schedule.close(interval).saturating_add(schedule.window_ms)
+            schedule.close(interval).saturating_add(schedule.window_ms - schedule.window_ms / 16)
         } else if !(cfg!(feature = "std") && self.config.has_repeats) {
             UnixMs::MAX
         } else if self.shares_link || schedule.cutoff_ms < ROOMY_CUTOFF_MS {

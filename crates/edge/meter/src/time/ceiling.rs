@@ -6,6 +6,7 @@
 //! soon after its close. Holding the nonce or the answers back only raises the ceiling, and no old answer fits a new nonce.
 
 use super::DRIFT_PARTS;
+use super::floor::DECLARED_MS_MAX;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
 
@@ -28,6 +29,17 @@ impl TimeCeiling {
             .saturating_add(passed_ms.unsigned_abs() / (DRIFT_PARTS - 1))
     }
 
+    /// The same for an earlier uptime, by a counter that is [declared](crate::Meter::declare_drift) to gain less. As with
+    /// the floor, that reaches a day at most.
+    pub fn declared_at(&self, uptime_ms: u64, drift_bits: u32) -> UnixMs {
+        match self.uptime_ms.wrapping_sub(uptime_ms) {
+            before_ms @ 0..=DECLARED_MS_MAX if drift_bits > DRIFT_PARTS.ilog2() => {
+                self.time_ms.saturating_sub(before_ms - (before_ms >> drift_bits))
+            }
+            _ => self.at(uptime_ms),
+        }
+    }
+
     /// Takes the place of what is known, unless that shows more.
     pub fn lower(self, known: &mut Option<Self>) {
         if known
@@ -39,7 +51,14 @@ impl TimeCeiling {
     }
 
     /// Whether an interval had closed at most so long before this uptime.
-    pub fn dates(&self, schedule: &Schedule, interval: Interval, uptime_ms: u64, lateness_ms: u64) -> bool {
-        interval <= self.last && self.at(uptime_ms).saturating_sub(schedule.close(interval)) <= lateness_ms
+    pub fn dates(
+        &self,
+        schedule: &Schedule,
+        interval: Interval,
+        (uptime_ms, drift_bits): (u64, u32),
+        lateness_ms: u64,
+    ) -> bool {
+        interval <= self.last
+            && self.declared_at(uptime_ms, drift_bits).saturating_sub(schedule.close(interval)) <= lateness_ms
     }
 }

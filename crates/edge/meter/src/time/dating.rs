@@ -38,7 +38,8 @@ pub(crate) struct Dating {
 
 impl<S: Storage> Meter<S> {
     /// Declares that the uptime gains at most so many millionths on the true time, as a crystal's does. A signed time then
-    /// dates readings for up to 32 times as long. If that is false, whoever also sets the clock can have them signed early.
+    /// dates readings for up to 32 times as long. If that is false, whoever also sets the clock can have them signed early,
+    /// or under a long cutoff late.
     pub fn declare_drift(&mut self, ppm: u32) {
         self.dating.drift_bits = (1_000_000 / ppm.max(1)).clamp(1, DRIFT_PARTS_MAX).ilog2();
     }
@@ -286,6 +287,8 @@ impl<S: Storage> Meter<S> {
         let Some(floor) = floor.filter(|it| it.dates(schedule, interval, uptime_ms)) else { return false };
         let is_overtaken = !is_expected && self.is_overtaken(floor, schedule, interval, uptime_ms);
         !(is_overtaken || self.needs_ceiling(committee))
-            || ceiling.as_ref().is_some_and(|it| it.dates(schedule, interval, uptime_ms, lateness_ms))
+            || ceiling.as_ref().is_some_and(|it| {
+                it.dates(schedule, interval, (uptime_ms, self.dating.drift_bits), lateness_ms)
+            })
     }
 }

@@ -8,7 +8,7 @@ use super::DRIFT_PARTS;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
 
-const DECLARED_MS_MAX: u64 = 86_400_000;
+pub(super) const DECLARED_MS_MAX: u64 = 86_400_000;
 
 /// A time that had come by an uptime.
 #[derive(Clone, Copy, Debug, PartialEq)]
