@@ -8,7 +8,7 @@
 
 **Cause.** A reading that has never been signed gives way to the next, so that a wrong clock spends no interval. The first process then signed what the folder held, and checked the receipt against that.
 
-**Fix.** `submit`, its retry and `run` compare the signed reading with their own, and end with exit code 1 if it differs. `run` had a second such silence: a reading that the meter refused, or withdrew, was only a warning in the log, so a recording ended with 0. It now gets an outcome. The first version gave one to each interval that the meter had forgotten, so a file that grows and is played again would have failed for good after a week. Only its last interval counts now.
+**Fix.** `submit`, its retry and `run` compare the signed reading with their own, and end with exit code 1 if it differs. `run` had a second such silence: a reading that the meter refused, or withdrew, was only a warning in the log, so a recording ended with 0. It now gets an outcome. The first version gave one to each interval that the meter had forgotten, so a file that grows and is played again would have failed for good after a week. Only its last interval counts now. An attack then found `none` said of a reading whose receipt another process had fetched, which `a_run_whose_reading_another_command_has_delivered_tells_what_the_receipt_says` guards.
 
 **Test.** `a_command_whose_reading_another_has_replaced_does_not_say_that_it_is_saved` and `a_recording_whose_reading_the_meter_refuses_is_no_success`.
 

@@ -649,7 +649,7 @@ fn one_that_is_updated_every_five_minutes_is_read_under_all_loads_or_none() {
         let shown = |second: u64| (7_654_321 + (second + 300) / 300 * 300 * watts / 3600, watts as i64);
         play(Source::Telegrams, &shown).readings.len()
     });
-    assert_eq!(read[1], 0, "its readings would be wrong");
+    assert!(matches!(read, [0 | 8, 0]), "{read:?}");
     assert!(read[0] == read[1], "known issue: slow-register-shows-load");
 }
 

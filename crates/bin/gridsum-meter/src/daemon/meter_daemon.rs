@@ -320,8 +320,13 @@ impl MeterDaemon {
         for outcome in std::mem::take(&mut self.outcomes) {
             tell(self.for_own_reading(outcome));
         }
-        for &interval in self.untold.keys().filter(|it| !failed.contains(it)) {
-            tell(self.unsent(interval, false, "it was withdrawn, or its receipt is gone".into()));
+        for (interval, wh) in self.untold.clone() {
+            // Another process may have fetched the receipt.
+            match self.kept_answer(interval, self.reading(interval).or(Some(wh))) {
+                Some(outcome) => tell(self.for_own_reading(outcome)),
+                None if failed.contains(&interval) => {}
+                None => tell(self.unsent(interval, false, "it was withdrawn, or its receipt is gone".into())),
+            }
         }
         if let Some(interval) = self.forgotten {
             tell(self.unsent(interval, false, Error::Forgotten.to_string()));

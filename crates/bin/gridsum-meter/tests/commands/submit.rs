@@ -192,8 +192,14 @@ fn a_script_that_neither_retries_nor_names_its_time_has_the_next_reading_sent() 
     let site = Site::new(World::with_interval(2000));
     site.submit(Answers::Lost, 3, "--wh 1000");
     *site.answers.lock().unwrap() = Answers::Receipts;
-    site.output(&format!("submit --gateway {} --no-direct --wh 30", site.gateway));
-    assert!(site.readings() == [1000, 30], "known issue: submit-drops-next-reading");
+    let told = site.output(&format!("submit --gateway {} --no-direct --wh 30", site.gateway));
+    let (code, readings) = (told.status.code(), site.readings());
+    let is_explained = String::from_utf8_lossy(&told.stderr).contains("taken for its retry");
+    assert!(
+        matches!((code, &readings[..], is_explained), (Some(1), [1000], true) | (Some(0), [1000, 30], _)),
+        "{told:?}"
+    );
+    assert!(readings == [1000, 30], "known issue: submit-drops-next-reading");
 }
 
 #[test]
@@ -651,6 +657,33 @@ fn a_command_whose_reading_another_has_replaced_does_not_say_that_it_is_saved() 
             "{told:?}"
         );
         assert_eq!(site.readings(), [7]);
+    }
+}
+
+#[test]
+fn a_run_whose_reading_another_command_has_delivered_tells_what_the_receipt_says() {
+    for (wh, code) in [(23, 0), (7, 1)] {
+        let site = Site::new(World::with_interval(2000));
+        let interval = site.last_closed();
+        let mut run =
+            site.command(&format!("run --csv --gateway {} --no-direct --timeout 600", site.gateway));
+        *site.answers.lock().unwrap() = Answers::Silence;
+        let mut run = run.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        run.stdin.as_ref().unwrap().write_all(site.rows(interval, 23).as_bytes()).unwrap();
+        while site.readings().is_empty() {
+            assert_eq!(run.try_wait().unwrap(), None);
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        let home = site.home();
+        home.with(|meter| meter.post(now_ms(), interval, wh)).unwrap();
+        let parcel = home.with(|meter| meter.report(interval)).unwrap().parcel();
+        let Response::Receipt(receipt) = site.world.answer(11, &Request::Parcel(parcel)) else { panic!() };
+        home.keep(now_ms(), &receipt).unwrap();
+        // With this the run reads the outbox again.
+        writeln!(run.stdin.as_ref().unwrap(), "outage").unwrap();
+        let told = run.wait_with_output().unwrap();
+        assert_eq!(told.status.code(), Some(code), "{told:?}");
+        assert_eq!(String::from_utf8_lossy(&told.stdout).contains(": saved"), code == 0, "{told:?}");
     }
 }
 
