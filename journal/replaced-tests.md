@@ -928,6 +928,10 @@ Their machine had text in place of certificates, and its folder for backups was 
 | `a_power_failure_or_an_outage_sensor_interrupts_the_samples` | An unusable sensor now interrupts before the complaint, and an `unknown` count is 0. It gained two cases. |
 | the lab's later ceremonies | `for-meters.toml` had to be the last committee's, which was the bug. It may be one further back, and a test of the ceremony says when. |
 
+The second half of `a_visit_every_45_minutes_loses_no_reading` demanded that visits every four hours lose over half. It now demands that they lose none, and is expected to fail.
+
+A reader who had not written these found three weaker in a detail: the slow register's count, the refused `submit`'s exit code, and the fingerprint of `for-meters.toml`. Each is checked again.
+
 ## The wait before a seal
 
 `a_dawdler_is_not_waited_for_once_another_lane_has_settled_late` pinned [the bug itself](bugs/bug-late-lane-ends-the-wait.md): that a lane which is merely late ends the wait. `a_dawdler_is_waited_for_less_the_farther_away_the_author_of_a_settled_lane_is` has its four cases with the same times, where the late lane's author is far, and three more.

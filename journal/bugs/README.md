@@ -212,6 +212,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
 - [mesh-without-quiet-time](bug-mesh-without-quiet-time.md): a full mesh whose timetable has no quiet time loses readings to a rotation.
 - [old-receipts-wait-for-quiet-time](bug-old-receipts-wait-for-quiet-time.md): after an outage of over an interval, old receipts come minutes after their totals.
+- [rare-polls-lose-readings](bug-rare-polls-lose-readings.md): a meter that is polled every four hours, and has declared no drift, loses over half of its readings.
 - [unmarked-late-upload](bug-unmarked-late-upload.md): a node that stood still counts a late upload that does not say so.
 - [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
 
