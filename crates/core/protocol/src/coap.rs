@@ -50,6 +50,9 @@ const PADDED_CUSTODY: &[u8] = &[0xed, CUSTODY_DELTA[0], CUSTODY_DELTA[1]];
 /// The marker and a deferral, which follow it.
 const AFTER_TAGS_BYTES: usize = 6;
 const PAYLOAD_MARKER: u8 = 0xff;
+/// From the id of one response to the next, after the second. It is even, so that none has the request's own, and large, so
+/// that none has that of a meter's next request.
+const MESSAGE_ID_STEP: u16 = 0x0f02;
 
 /// Writes a confirmable request that has one response. The token has at most 8 bytes.
 pub fn request(message_id: u16, token: &[u8], payload: Vec<u8>) -> Vec<u8> {
@@ -131,7 +134,7 @@ pub fn token(datagram: &[u8]) -> Option<&[u8]> {
     datagram.get(4..4 + usize::from(datagram.first()? & 0xf))
 }
 
-/// The message id of a message. A response has that of its request.
+/// The message id of a message. The first response has that of its request.
 pub fn message_id(datagram: &[u8]) -> Option<u16> {
     Some(u16::from_be_bytes(*datagram.get(2..)?.first_chunk()?))
 }
@@ -300,7 +303,13 @@ impl Caller {
         };
         self.request_bytes = self.request_bytes.saturating_sub(bytes.len() as u16);
         self.notifications = self.notifications.saturating_add(self.observes.into());
-        (self.confirmable, self.message_id) = (false, !self.message_id);
+        // Section 4.4: no two messages may have the same id. Meters know the second response by the complement of their own.
+        self.message_id = if self.notifications < 2 {
+            !self.message_id
+        } else {
+            self.message_id.wrapping_add(MESSAGE_ID_STEP)
+        };
+        self.confirmable = false;
         Some(bytes)
     }
 

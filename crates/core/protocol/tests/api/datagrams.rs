@@ -385,3 +385,16 @@ fn verdict(world: &World, group: &[Parcel]) -> GroupVerdict {
         .next()
         .unwrap()
 }
+
+/// RFC 7252, section 4.5: a client's stack drops a message whose id it has had.
+#[test]
+fn no_two_responses_to_one_request_have_the_same_message_id() {
+    for id in 0..=u16::MAX {
+        let request = coap::observe(id, b"token", Request::time(3, true));
+        let mut caller = coap::read_request(&request).unwrap().0;
+        let mut sent = Vec::from_iter((0..6).map(|_| caller.respond_for_now(&BUSY).unwrap()));
+        sent.extend(caller.respond(&BUSY));
+        let ids = Vec::from_iter(sent.iter().map(|it| coap::message_id(it).unwrap()));
+        assert_eq!((&ids[..2], std::collections::BTreeSet::from_iter(&ids).len()), (&[id, !id][..], 7));
+    }
+}
