@@ -1,6 +1,6 @@
 # Dating uploads by the kernel's stamps
 
-**Current.** It was tried, and is not used.
+**Current.** The stamps were tried, and are not used. [Two of the kernel's counters](#what-is-kept) are.
 
 A node that stood still across a cutoff [counts a late upload that its gateway has not marked](bugs/bug-unmarked-late-upload.md). The kernel stamps what it receives, but merges the segments that wait, and keeps the last stamp.
 So the rule that was tried has two halves. A node counts such an upload only if the stamp is by the cutoff. And from 3 s before the cutoff, a gateway sends nothing more on a connection with an unanswered upload: it opens another, and neither pings nor hangs up.
@@ -47,3 +47,16 @@ These were only weighed:
 | A timed read by `io_uring` | Its work stops with the process. |
 | A second process that sets the marks | It would pass our tests, which stop one process. A frozen container stops both. |
 | Trust no unread upload, and have gateways repeat them as datagrams | Every gateway that is older, or has no UDP, would lose on-time readings. |
+
+## What is kept
+
+A rule that refuses only what is *proved* late loses no reading, so that much was built. `TCP_INFO` says how many segments have brought data, when the last did, and, until the node first sends, when the connection was opened.
+
+| the unread bytes | what is proved | kept |
+|---|---|---|
+| are on a connection that was opened late | All are late. | yes |
+| came in one segment since the node last looked, and that was late | All are late. | yes |
+| came in several, and the last was late | Only the last byte is. The [whole reports before a cut](bugs/bug-upload-cut-short.md) must count, so to refuse the upload would lose those. | no |
+| follow a merged buffer with a late stamp | They are late. But the first buffer, which is not dated, holds any usual upload whole. | no |
+
+We first meant to date the bytes when the next mark is set. But after a pause a connection may run before that, so it also looks for itself if 50 ms have passed.

@@ -1,6 +1,6 @@
 # unmarked-late-upload: a node that stood still counts a late upload that does not say so
 
-**Open.** If a node is paused or starting across a cutoff, an upload that reaches it after the cutoff and before it runs again is counted, if its gateway lies, sent it just before the cutoff, or has a slow clock and has never heard from that node. The total is still exact, and the meter is told `saved`. Keep gateways' clocks right.
+**Open.** If a node is paused or starting across a cutoff, an upload that reaches it after the cutoff and before it runs again is counted, if its gateway lies, sent it just before the cutoff, or has a slow clock and has never heard from that node. That takes a connection from before the cutoff, and more than one segment on it in the stall. The total is still exact, and the meter is told `saved`. Keep gateways' clocks right.
 
 **How it showed.** It is what is left of [paused-uploads](bug-paused-uploads.md). It needs a stall across the cutoff, and a gateway that does not mark the upload. An honest gateway's resends and slow clock [are mended](bug-honest-gateway-marks-wrongly.md). It lasts only as long as the stall.
 
@@ -23,3 +23,8 @@ once, with an answer that matches the list. No reading is lost, no total is wron
 **Cost.** None.
 
 **Attack.** The argument was read, and holds: the node wakes to the same bytes in both cases.
+
+**What the kernel proves late is now refused.** Its counters date unread bytes in two cases: their connection was opened after the cutoff, or one segment brought all that is new since the last look.
+Such bytes get a mark of that time, 50 ms early for the kernel's ticks. [The journal](../upload-stamps.md#what-is-kept) has why no more is provable.
+`test_nor_does_a_late_upload_that_does_not_say_so_if_its_connection_is_late_too` has real nodes, and fails without that. `a_body_that_the_kernel_proves_to_have_come_later_has_a_later_mark` has both cases, and their edges. It costs two system calls for a connection in 50 ms, at most.
+A liar can still open its connection early and send two segments, and so can an honest gateway whose long upload is on its way at the cutoff. So the bug stays open.

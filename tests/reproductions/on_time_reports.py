@@ -5,7 +5,8 @@ Half of the meters send datagrams, and half are in an upload. Each report is sen
 
   start   The nodes are starting, and that takes until after the cutoff.
   pause   The nodes are paused.
-  cut     The same, but the upload's last byte stays with its gateway, as when a socket is full.
+  unsaid  The same, but the late upload does not say that it is.
+  cut     As `pause`, but the upload's last byte stays with its gateway, as when a socket is full.
   flood   No reports are sent. One node is starting, and must take more junk than any socket holds.
   syncfs  No reports are sent. A sync of their filesystem takes an hour, and the nodes must start all the same.
 """
@@ -54,7 +55,7 @@ def lie_in_sockets(case):
     links = send(reports, ON_TIME, is_late=False, is_cut=case == "cut")
     site.sleep_until(site.close(0) + CUTOFF_S, must=case != "cut")
     site.sleep_until(site.now() + 0.5)
-    links += send(reports, LATE, is_late=True)
+    links += send(reports, LATE, is_late=case != "unsaid")
     for node in site.nodes.values():
         node.send_signal(signal.SIGCONT)
     total = until("the total is out", lambda: site.total(0), 120)

@@ -11,6 +11,10 @@ def test_reports_that_lie_in_the_sockets_of_paused_nodes_count_and_late_ones_do_
     reproduce("on_time_reports.py", "pause")
 
 
+def test_nor_does_a_late_upload_that_does_not_say_so_if_its_connection_is_late_too():
+    reproduce("on_time_reports.py", "unsaid")
+
+
 def test_the_whole_reports_of_an_upload_that_a_pause_cuts_short_count():
     reproduce("on_time_reports.py", "cut")
 

@@ -184,6 +184,38 @@ async fn a_body_that_lay_unread_has_the_mark_from_before_it_came() {
     }
 }
 
+/// Mark 7 stands for any time after a cutoff. A ping that is late must not make late what lies before it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_that_the_kernel_proves_to_have_come_later_has_a_later_mark() {
+    let (upload, ping) = (request(3, &[0; 100]), frame(6, 0, 0, &[0; 8]));
+    for (before, after, is_new, mark) in [
+        (&[][..], &upload[..], false, 7),
+        (&upload, &ping, false, 1),
+        (&[], &upload_by_http1(), true, 7),
+        (&upload_by_http1(), b"POST", true, 1),
+    ] {
+        let mut site = Site::bind();
+        let [mut gateway, _staller] = site.start_and_stall(async |it| it).await;
+        site.set(1);
+        if is_new && !before.is_empty() {
+            gateway = site.send(&[]).await;
+        }
+        write(&mut gateway, before).await;
+        let cutoff = std::time::Instant::now() + Duration::from_millis(500);
+        site.marks.date_with(move |_, came| (came > cutoff).then(|| Arc::new(7u32) as Mark));
+        sleep(Duration::from_secs(2)).await;
+        if is_new && before.is_empty() {
+            gateway = site.send(&[]).await;
+        }
+        // A new connection's bytes may come in any number of segments.
+        for piece in after.chunks(1_000) {
+            write(&mut gateway, piece).await;
+        }
+        site.set(8);
+        assert_eq!(site.resume(1).await, [mark], "{} bytes and {}", before.len(), after.len());
+    }
+}
+
 #[tokio::test]
 async fn a_sender_that_holds_back_its_last_byte_keeps_no_mark() {
     for upload in [upload_by_http1(), upload_by_http2()] {

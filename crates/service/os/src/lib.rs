@@ -3,4 +3,6 @@
 pub mod clock;
 pub mod files;
 #[cfg(feature = "udp")]
+pub mod tcp;
+#[cfg(feature = "udp")]
 pub mod udp;

@@ -7,10 +7,14 @@
 //! No sender can keep an old mark. It covers only the bytes that a socket held when the next was set, which the
 //! socket's buffer bounds, and not those if their sender keeps them from being read.
 //!
+//! After a stall that mark is old, so bytes get a later one where the kernel proves that they came later: if their connection was
+//! opened then, or one segment brought them all. Of several segments, it dates only the last.
+//!
 //! A sender may hang up on a server that stands still. What it had sent is handled all the same.
 
 use super::effort::{ServerWork, TurnTimer};
 use super::stream::Standing;
+use gridsum_os::tcp::Arrivals;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::any::Any;
@@ -20,9 +24,9 @@ use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -42,9 +46,14 @@ const READING_EFFORT_MAX: Duration = Duration::from_secs(3);
 const MARKS_BEHIND_MAX: usize = 64;
 /// How many connections the listener accepts under an old mark. That is twice what strangers may open in a second.
 const ACCEPTS_MAX: usize = 4096;
+/// A connection that has not been looked at for this long may have stood still, and may run again before the next mark is set.
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
 
 /// Whatever the application uses to stand for a moment.
 pub type Mark = Arc<dyn Any + Send + Sync>;
+
+/// Makes the mark for a past moment, unless that is no later than the mark that it is given.
+type Dating = Arc<OnceLock<Box<dyn Fn(&Mark, Instant) -> Option<Mark> + Send + Sync>>>;
 
 /// The means to set a server's marks. Clones share it.
 #[derive(Clone, Default)]
@@ -54,6 +63,7 @@ pub struct Marks {
     first: Arc<Mutex<Option<Option<Mark>>>>,
     sockets: Arc<Mutex<Vec<Weak<Mutex<Reading>>>>>,
     work: ServerWork,
+    dating: Dating,
 }
 
 /// How far one socket has been read.
@@ -67,6 +77,18 @@ struct Reading {
     work: ServerWork,
     /// How long it has had nothing to do while it was behind a mark.
     slept: Duration,
+    last_look: Look,
+    /// The last mark that it was given.
+    newest: Option<Weak<dyn Any + Send + Sync>>,
+    dating: Dating,
+}
+
+/// What had come to a socket when it was looked at.
+#[derive(Default)]
+struct Look {
+    at: Option<Instant>,
+    bytes: u64,
+    segments: u32,
 }
 
 /// The library drops every request once it reads the end of its connection, so it is told of that last.
@@ -96,6 +118,12 @@ impl Marks {
         self.newest.send_replace(Some(mark));
     }
 
+    /// Says how to make the mark for a past moment, at which unread bytes are known to have come. `date` is also given the mark
+    /// that they would have had, and returns none unless its own is later.
+    pub fn date_with(&self, date: impl Fn(&Mark, Instant) -> Option<Mark> + Send + Sync + 'static) {
+        self.dating.get_or_init(|| Box::new(date));
+    }
+
     /// For the task that accepts. What waits to be accepted has the first mark.
     pub(super) fn listen(self) -> ListenerMark {
         let (newest, mark) = (self.newest.subscribe(), self.first.lock().replace(None).flatten());
@@ -110,11 +138,37 @@ impl Reading {
     }
 
     fn note(&mut self, mark: Mark) {
+        let bytes = self.look();
+        self.expect(mark, bytes);
+        self.task.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// Has it pass a mark once so many bytes are read.
+    fn expect(&mut self, mark: Mark, bytes: u64) {
         if self.ahead.len() < MARKS_BEHIND_MAX {
-            let bytes = self.bytes_read + rustix::io::ioctl_fionread(&*self.socket).unwrap_or(0);
+            self.newest = Some(Arc::downgrade(&mark));
             self.ahead.push_back(MarkAhead { mark, bytes, is_reached: false, effort: self.effort() });
         }
-        self.task.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// Returns how many bytes have arrived. Those that are new since the last look get a mark of their own, if they can be dated.
+    fn look(&mut self) -> u64 {
+        // The segments are counted first, so that any which this misses came later than those that it dates.
+        let arrivals = Arrivals::of(&*self.socket).ok();
+        let bytes = self.bytes_read + rustix::io::ioctl_fionread(&*self.socket).unwrap_or(0);
+        let segments = arrivals.as_ref().map_or(self.last_look.segments, |it| it.segments);
+        let before =
+            std::mem::replace(&mut self.last_look, Look { at: Some(Instant::now()), bytes, segments });
+        let dated = || {
+            let arrivals = arrivals.filter(|_| bytes > before.bytes.max(self.bytes_read))?;
+            let came =
+                arrivals.last.filter(|_| segments.wrapping_sub(before.segments) == 1).or(arrivals.opened)?;
+            self.dating.get()?(&self.newest.as_ref()?.upgrade()?, came)
+        };
+        if let Some(mark) = dated() {
+            self.expect(mark, before.bytes);
+        }
+        bytes
     }
 
     /// The newest mark that has just been passed, or given up on.
@@ -167,6 +221,9 @@ impl ListenerMark {
             end: End::NotSeen,
             work: self.marks.work.clone(),
             slept: Duration::ZERO,
+            last_look: Look::default(),
+            newest: self.mark.as_ref().map(Arc::downgrade),
+            dating: self.marks.dating.clone(),
         };
         let mut sockets = self.marks.sockets.lock();
         let newest = self.newest.borrow().clone();
@@ -291,6 +348,9 @@ impl AsyncRead for MarkedSocket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let mut reading = self.reading.lock();
+        if reading.last_look.at.is_none_or(|at| at.elapsed() >= LOOK_PERIOD) {
+            reading.look();
+        }
         let (bytes_read, mut room) = (reading.bytes_read, buffer.remaining());
         if let Some(next) = reading.ahead.front_mut() {
             next.is_reached = next.bytes <= bytes_read;

@@ -8,9 +8,10 @@
 //! cutoff, so that little is left unread. They cannot always be ahead, since a gateway can keep them
 //! busy, and would then starve the rounds. This way a flood costs a round these seconds at most, and none after the cutoff.
 
+use crate::ingress::Stamp;
 use crate::worker::Worker;
 use crate::worker::runtime::Context;
-use gridsum_http::{Marks, Precedence};
+use gridsum_http::{Mark, Marks, Precedence};
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::schedule::Schedule;
 use std::sync::Arc;
@@ -60,6 +61,16 @@ pub(crate) fn start(
         }
     };
     std::thread::Builder::new().name("last-seconds".into()).spawn(work).map(drop)
+}
+
+/// Has uploads stamped with the time at which the kernel knows them to have come, if that is after their mark.
+pub(crate) fn date_marks(worker: &Arc<Worker<Context>>, marks: &Marks) {
+    let worker = Arc::downgrade(worker);
+    marks.date_with(move |earlier, came| {
+        let mut stamp = worker.upgrade()?.ingress.stamp();
+        stamp.advance(stamp.time().saturating_sub(came.elapsed().as_millis() as u64 + 1));
+        (stamp.time() > earlier.downcast_ref::<Stamp>()?.time()).then(|| Arc::new(stamp) as Mark)
+    });
 }
 
 /// The first cutoff that has not passed at this time.

@@ -60,6 +60,7 @@ impl Listeners {
         unread: Stamp,
         stop: impl Future<Output = ()>,
     ) -> std::io::Result<()> {
+        crate::ingress::io::last_seconds::date_marks(&node.worker, &self.uploads.marks());
         self.uploads.marks().set(Arc::new(unread));
         crate::ingress::io::last_seconds::start(
             &node.worker,
