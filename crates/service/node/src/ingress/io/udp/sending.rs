@@ -206,24 +206,28 @@ fn next(
     per_ms: usize,
     cut: &impl Fn(&[Public]) -> Vec<Response>,
 ) -> Option<Responses> {
-    let mut waiting = waiting.lock();
-    let Unsent { count, times, pieces, shares, .. } = &mut *waiting;
+    let mut unsent = waiting.lock();
+    let Unsent { count, times, pieces, shares, .. } = &mut *unsent;
     let kind = shares.choose(|kind| match kind {
         Kind::Times => times.len() > 0,
         Kind::Responses => *count > 0,
         Kind::Pieces => pieces.len() > 0,
     })?;
     if matches!(kind, Kind::Responses) {
-        let responses = waiting.take_responses(per_ms);
-        waiting.shares.charge(kind, time_of(&responses, per_ms));
+        let responses = unsent.take_responses(per_ms);
+        unsent.shares.charge(kind, time_of(&responses, per_ms));
         return Some(responses);
     }
-    let requests = Vec::from_iter(std::iter::from_fn(|| waiting.requests(kind).pop()).take(per_ms));
-    waiting.shares.charge(kind, time_to_send(requests.len(), requests.iter().map(piece_bytes).sum(), per_ms));
-    drop(waiting);
+    let requests = Vec::from_iter(std::iter::from_fn(|| unsent.requests(kind).pop()).take(per_ms));
+    // Other threads choose meanwhile, so what is known already is charged at once. A fresh time can be longer than that.
+    let charged = time_to_send(requests.len(), requests.iter().map(piece_bytes).sum(), per_ms);
+    unsent.shares.charge(kind, charged);
+    drop(unsent);
     let responses = cut(&Vec::from_iter(requests.iter().map(|it| it.wanted)));
     let answer = |(it, response): (PieceRequest<Peer>, _)| Some((it.from, it.caller.respond(&response)?));
-    Some(requests.into_iter().zip(responses).filter_map(answer).collect())
+    let responses = requests.into_iter().zip(responses).filter_map(answer).collect();
+    waiting.lock().shares.charge(kind, time_of(&responses, per_ms).saturating_sub(charged));
+    Some(responses)
 }
 
 /// Sends through one socket, within that socket's share of the link.
@@ -335,6 +339,19 @@ mod tests {
         // A whole piece takes the link for as long as 2.3 receipts.
         assert!(receipts.abs_diff(4_000) < 100 && times.abs_diff(3_000) < 100, "{receipts}, {times}");
         assert!(pieces.abs_diff(430) < 100, "{pieces}");
+    }
+
+    #[test]
+    fn long_answers_about_the_time_get_no_more_of_the_link_than_short_ones() {
+        let [receipt, time] = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
+        let outbox = PacedSender { waiting: Arc::default(), wakers: Vec::new() };
+        // Each takes the link for as long as two receipts.
+        let cut = |asked: &[Public]| vec![Response::Piece { total: 0, bytes: vec![0; 872] }; asked.len()];
+        outbox.send(vec![(receipt.into(), vec![0]); 10_000]);
+        outbox.send_pieces((0..6_000).map(|_| time_request(time)).collect());
+        let sent = std::iter::from_fn(|| next(&outbox.waiting, DATAGRAMS_PER_MS, &cut)).flatten();
+        let times = sent.take(5_500).filter(|it| it.0.remote == time).count();
+        assert!(times.abs_diff(1_500) < 100, "{times}");
     }
 
     #[test]
