@@ -16,3 +16,5 @@ An interval that five have abstained in may stay for good, and nodes must still 
 **Tests.** `a_worker_is_not_ready_from_the_deadline_of_an_interval_until_it_has_the_totals` and `beside_a_stuck_interval_only_a_worker_that_takes_no_part_in_it_is_not_ready` fail without the fix. The alert has its case in `alerts.test.yml`.
 
 **Cost.** In a stall, workers that are not at fault are unready too, until the totals come or five abstain. So are their mirrors, which go on serving.
+
+**Attack.** An independent test found that one stuck slice left the other slices' workers unready for good, at every operator: the phases after the count had been left out of those that wait for others. `a_worker_whose_own_slice_is_decided_and_counted_does_not_hold_up_a_stuck_one` has them.

@@ -103,11 +103,7 @@ impl<E: Runtime> Worker<E> {
         let (membership, configuration) = (&self.membership, self.membership.configuration());
         let (rounds, sitting_out, now) = (self.progress(), self.sitting_out(), self.now());
         let awaits_peers = |interval: &Interval| {
-            use Phase::{Deciding, Recovering, Sealed, Settling};
-            !sitting_out.contains(interval)
-                && rounds
-                    .get(interval)
-                    .is_some_and(|it| matches!(it.phase, Recovering | Settling | Sealed | Deciding))
+            !sitting_out.contains(interval) && rounds.get(interval).is_some_and(|it| awaits_others(it.phase))
         };
         (configuration.settled..configuration.horizon())
             .take_while(|it| now >= membership.cutoff(*it).saturating_add(PUBLISHING_MS))
@@ -127,7 +123,7 @@ impl<E: Runtime> Worker<E> {
             Some(round) => format!("its round is in the phase `{}`", round.phase),
             None => "it has no round for it".into(),
         };
-        Some(format!("interval {interval} is past its deadline, and {here}; run `gridsum status`"))
+        Some(format!("interval {interval} is past its deadline, and {here}"))
     }
 
     /// The totals that this worker has, if `2f` peers claim no others and it has every change that they adopted. A liar
@@ -225,5 +221,21 @@ impl<E: Runtime> Worker<E> {
             next: heartbeat.map(|heartbeat| heartbeat.held.below),
             other_protocol: self.heartbeats.other_protocol(key, now.monotonic_ms),
         }
+    }
+}
+
+/// Whether a round in this phase can get no further by itself. With several workers, it may wait for another slice.
+fn awaits_others(phase: Phase) -> bool {
+    !matches!(phase, Phase::Collecting | Phase::Judging | Phase::Counting)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_whose_own_slice_is_decided_and_counted_does_not_hold_up_a_stuck_one() {
+        assert!([Phase::Opening, Phase::Signing, Phase::Done].into_iter().all(awaits_others));
+        assert!(!awaits_others(Phase::Counting));
     }
 }
