@@ -13,3 +13,6 @@
 **Test.** `a_meter_that_has_taken_a_note_does_not_keep_an_epochs_secrets_beyond_ten_seconds` fails without the fix.
 
 **Cost.** Once for each rotation, a meter that lacks its receipt ten seconds after the epoch's last total must ask a quorum for it, and not one relay. On a full mesh that takes longer. No reading depends on it.
+
+**Attack.** An independent test found that such meters got no receipt at all. A meter on a thin link probes first, and asks for the verdict only after a notice that its ticket key authenticates. Nodes with public lists kept no such keys, which the round's long stay had hidden.
+Every node now keeps the ticket keys of past rosters and epochs for as long as their lists, as those with private lists did. They open no reading, and take 24 bytes for each meter, on disk and in memory. `a_removed_operator_and_its_epochs_reports_are_refused` now checks that they are kept.

@@ -162,6 +162,10 @@ fn a_removed_operator_and_its_epochs_reports_are_refused() {
         |operator| it.files(&format!("op{operator}/keys"), "epoch-0").iter().any(|n| n.ends_with(".key"));
     eventually("the old keys to be erased", || !(1..=4).any(has_old_key) && it.is_ready((3, 0)));
     eventually("the old pads to be erased", || it.files("op1/data/pads", "").len() == 1);
+    assert!(
+        !it.files("op1/data/tickets", "").is_empty(),
+        "a probe about the old epoch gets no notice that it trusts"
+    );
 
     // Operator 4 kept a copy of its keys, and acts as if nothing had changed.
     it.kill_node((4, 0));

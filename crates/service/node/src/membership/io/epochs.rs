@@ -39,7 +39,6 @@ pub(crate) struct Epochs {
     data_dir: PathBuf,
     derivers: PadDerivers,
     preparer: Preparer,
-    has_private_lists: bool,
     /// The coming committees that the operator had approved at the last look.
     approved: Vec<Arc<Committee>>,
     /// Each seat, by the first interval of its term.
@@ -102,7 +101,6 @@ impl Epochs {
             data_dir: config.data_dir.clone(),
             preparer: Preparer::new(config.worker, config.data_dir.clone(), derivers.clone()),
             derivers,
-            has_private_lists: !config.access.anonymous_reads,
             approved: Vec::new(),
             seats: BTreeMap::new(),
             pads_ready: Arc::default(),
@@ -178,8 +176,7 @@ impl Epochs {
         let retired = &worker.ingress.retired_tickets;
         outcome = outcome.and(retired.prune(&self.data_dir, |interval| worker.is_pruned(interval)));
         for (term, prepared) in Vec::from_iter(self.seats.extract_if(.., |term, _| !needed.contains(term))) {
-            if let Some(until) = history.terms().find(|from| *from > term).filter(|_| self.has_private_lists)
-            {
+            if let Some(until) = history.terms().find(|from| *from > term) {
                 let next = self.seats.range(term..).next().map(|(_, next)| &*next.seat);
                 let kept = retired.keep(&self.data_dir, until, Keys::of(&prepared.seat, next));
                 outcome = outcome.and(kept.context("cannot write the ticket keys of past intervals"));

@@ -1,7 +1,7 @@
 //! The ticket keys of seats that a worker has dropped.
 //!
-//! Where lists are private, a meter learns that its reading was not counted only by showing a good ticket. So there the keys
-//! are kept for as long as the lists. They open no reading, and are good for no later interval.
+//! Where lists are private, a meter learns that its reading was not counted only by showing a good ticket. And a meter on
+//! a thin link asks for its verdict only after a notice that its key authenticates. So the keys are kept for as long as the lists. They open no reading, and are good for no later interval.
 
 use crate::storage::io::state_file::StateFile;
 use borsh::{BorshDeserialize, BorshSerialize};
