@@ -60,7 +60,7 @@ So we measured that. These are seconds from the cutoff to the totals, in the sim
 | 1.5 s | 51 | 57 | **68** |
 | 2 s | 56 | **65** | **73** |
 
-So the room is about **20 s less five of the farthest operator's round trips,** syncs included. The round trip is the least in the interval, from a batch to the status that has it. Load does not raise that, as it did the lateness of a lane.
+So the room is about **20 s less five of the farthest operator's round trips,** syncs included. Under a cutoff of over 100 s, it is what is left to the deadline in place of those 20. The round trip is the least in the interval, from a batch to the status that has it. Load does not raise that, as it did the lateness of a lane, and an absence is not timed.
 
 1. A peer's word gets 9 s, within the room that the authors of the settled lanes leave. The holder's own distance does not count, or a far one would never be waited for.
 2. After that the wait goes on until 3 s after the last report that became certified, within the room that all living peers leave. Honest operators see the same certificates, so they stop together.

@@ -13,3 +13,11 @@ The wait also ended at 9 s while a holder was still handing its reports over.
 `reports_that_are_handed_over_put_the_limit_off_only_into_time_that_the_deadline_leaves` and `nor_do_they_beside_one_that_is_two_seconds_away` have the bounds.
 
 **Cost.** Nothing beside operators that are dead, or that lie without asking for time. A liar that asks for time now gets its 9 s beside a busy operator too, and one that also hands over a new report every 3 s gets up to 20 s.
+
+**Replayed.** `far-rush` kept every promise, in one run beside a build. But so did a run without the fix, since the case strikes a race.
+
+**Attack.** An independent test found that a near operator which returned from a pause after the cutoff passed for far, and so ended the wait. Its first answer had been timed with its absence, and one that had not answered yet counted as far.
+A peer is now not timed for 10 s after a silence of 2.5 s, and one that has not been timed counts as near. `nor_is_one_that_returns_after_the_cutoff_taken_for_far` fails without that.
+To go by the nearest five was not chosen, since liars can be among them and then leave the far one to be needed. The price is that a far operator which only returns at the cutoff does not shorten the wait.
+
+It also found that with a mesh's cutoff of 110 s, a stalled operator beside one half a second away brought the totals 2 s late: the room was reckoned from 20 s, where only 10 are left. It is now reckoned from whichever is less. The test of the limit has that row.

@@ -98,8 +98,10 @@ pub(crate) const ROUND_TRIPS_TO_CLOSE: u64 = 5;
 pub(crate) const YIELD_MS: u64 = 3_000;
 /// It does so for at most one part in this many of an interval, since totals of short intervals are wanted within seconds.
 pub(crate) const YIELD_PARTS: u64 = 15;
-/// Nor does it beyond this long after the close. Totals are due 120 s after it, and beside liars the rest can take 40 s.
-pub(crate) const YIELD_UNTIL_MS: u64 = 80_000;
+/// Totals are due this long after the close, whatever the cutoff, unless that is later still.
+pub(crate) const DEADLINE_MS: u64 = 120_000;
+/// Nor does the wait go on beyond [`LAG_MS`] with less than this left, since beside liars the rest can take so long.
+pub(crate) const YIELD_RESERVE_MS: u64 = 40_000;
 /// A peer is taken to be alive for the time of this many statuses after its last.
 pub(crate) const ALIVE_STATUSES: u64 = 10;
 /// A seal waits for a silent peer for the time of this many. That spans a round trip of 2 s, which TCP can take between two

@@ -10,8 +10,8 @@
 
 use crate::lanes::Lane;
 use crate::params::{
-    AWAITED_STATUSES, GRACE_MOMENTS, GRACES_TO_SETTLE, LAG_MS, LAG_MS_MAX, LAG_PARTS, ROUND_TRIPS_TO_CLOSE,
-    YIELD_MS, YIELD_PARTS, YIELD_UNTIL_MS,
+    AWAITED_STATUSES, DEADLINE_MS, GRACE_MOMENTS, GRACES_TO_SETTLE, LAG_MS, LAG_MS_MAX, LAG_PARTS,
+    ROUND_TRIPS_TO_CLOSE, YIELD_MS, YIELD_PARTS, YIELD_RESERVE_MS,
 };
 use crate::{Context, Lanes, Uptime};
 use gridsum_protocol::lane::Head;
@@ -123,22 +123,26 @@ impl SealWait {
         }
         let is_settled = |word: &&Word| lanes.lane(word.from).is_settled();
         // A far holder must get its own time, so at first only those count that the seal already rests on.
-        let for_word_ms = LAG_MS.min(room_ms(peers.iter().filter(is_settled)));
+        let for_word_ms = LAG_MS.min(self.room_ms(peers.iter().filter(is_settled)));
         let for_yield_ms = self
             .yielded_ms
             .map_or(0, |ms| ms + YIELD_MS)
-            .min(room_ms(peers.iter().filter(|it| is_settled(it) || cx.now() < it.gone_at(cx))))
+            .min(self.room_ms(peers.iter().filter(|it| is_settled(it) || cx.now() < it.gone_at(cx))))
             .min(self.interval_ms / YIELD_PARTS)
-            .min(YIELD_UNTIL_MS.saturating_sub(self.cutoff_ms));
+            .min((DEADLINE_MS - YIELD_RESERVE_MS).saturating_sub(self.cutoff_ms));
         let for_own_lag_ms = self.own_lag_ms.unwrap_or(0).saturating_mul(2).min(LAG_MS_MAX);
         let limit_ms = for_word_ms.max(for_yield_ms).max(for_own_lag_ms);
         cx.now() + limit_ms.min(self.interval_ms / LAG_PARTS).saturating_sub(cx.clock.since_cutoff_ms())
     }
-}
 
-/// How long after the cutoff the seals may come, if the totals will need the farthest of these.
-fn room_ms<'a>(peers: impl Iterator<Item = &'a Word<'a>>) -> u64 {
-    LAG_MS_MAX.saturating_sub(peers.map(|it| it.round_trip_ms).max().unwrap_or(0) * ROUND_TRIPS_TO_CLOSE)
+    /// How long after the cutoff the seals may come, if the totals will need the farthest of these.
+    fn room_ms<'a>(&self, peers: impl Iterator<Item = &'a Word<'a>>) -> u64 {
+        let left_ms = Some(DEADLINE_MS.saturating_sub(self.cutoff_ms)).filter(|ms| *ms > 0);
+        let round_trip_ms = peers.map(|it| it.round_trip_ms).max().unwrap_or(0);
+        left_ms
+            .map_or(LAG_MS_MAX, |ms| ms.min(LAG_MS_MAX))
+            .saturating_sub(round_trip_ms * ROUND_TRIPS_TO_CLOSE)
+    }
 }
 
 #[cfg(test)]

@@ -152,6 +152,8 @@ fn reports_that_are_handed_over_put_the_limit_off_only_into_time_that_the_deadli
         (900_000, 60_000, [0, 1_000], 60_000, 15_000),
         (900_000, 60_000, [0, 4_000], 60_000, 9_000),
         (900_000, 110_000, [0, 0], 60_000, 9_000),
+        (900_000, 110_000, [1_000, 0], 60_000, 5_000),
+        (900_000, 300_000, [1_000, 0], 60_000, 9_000),
         (60_000, 20_000, [0, 0], 60_000, 9_000),
     ] {
         let mut rig = Rig { wait: SealWait::new(interval_ms, cutoff_ms), round_trips_ms, ..Rig::new() };

@@ -391,6 +391,25 @@ fn a_holder_is_waited_for_though_another_operator_has_lagged_too() {
     }
 }
 
+/// Operator 6 is near, but hears of no batch until it returns.
+#[test]
+fn nor_is_one_that_returns_after_the_cutoff_taken_for_far() {
+    for back_ms in [1_000, 3_300] {
+        let mut bench = Bench::new(&[60]);
+        bench.link = |from, to, _| from != 6 && to != 6;
+        bench.run_until(500);
+        bench.send_own_numbers(0..59);
+        bench.run_until(CUTOFF_MS - 1_000);
+        bench.node(7).is_busy = true;
+        bench.send(&[bench.report(59, 59)], &[7]);
+        bench.run_until(CUTOFF_MS + back_ms);
+        bench.link = |_, _, _| true;
+        bench.run_until(CUTOFF_MS + 8_000);
+        bench.node(7).is_busy = false;
+        assert_eq!(bench.finish().statements[0].counted, 60, "{back_ms} ms");
+    }
+}
+
 /// It alone has six jobs' worth, and must check each and read it for each peer.
 #[test]
 fn a_holder_is_waited_for_beyond_nine_seconds_while_that_brings_readings() {
