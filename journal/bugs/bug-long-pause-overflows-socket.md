@@ -47,3 +47,17 @@ So on 8 cores and 8 GB a paused node keeps some 600,000 first copies, and not 10
 
 **The price of the room.** A flood that outruns a reader now puts up to 3 s before each first copy and the end of admission, where it put 0.4 s. It takes more datagrams than the link of the sizing table carries. To shrink the buffer while the reader is behind would drop first copies just after a pause.
 The tenth is each process's, so two large workers on one machine can reach `net.ipv4.udp_mem` together.
+
+**Room by source was tried, and is not kept.** `experiments/room_by_source.py` splits the same room among eight sockets, by a hash of the sender's address. Of 200 first copies, with 20 forgeries for each in a flood:
+
+| meters | flood | one socket keeps | eight keep |
+|---|---|--:|--:|
+| each at its own address | none | 200 | 200 |
+| | from one address | 15 | 174 |
+| | from 16 | 15 | 15 |
+| behind two addresses, as with a carrier's NAT | none | 200 | **78** |
+| | from one address | 15 | 78 |
+| | from 16 | 15 | 14 |
+
+So it stops only a flood from very few addresses, and loses readings with no attack where meters share theirs. To give each socket the whole room would multiply the memory and the 3 s that a flood can take.
+A filter with memory needs eBPF, which Debian allows only with a privilege that the process with the keys should not have. It would tell repeats, and still not forgeries. It was not built.
