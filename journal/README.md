@@ -47,7 +47,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Datagrams](datagrams.md): polling collapsed, so verdicts come unasked.
 - [The cutoff](the-cutoff.md): exact, or with a drain.
 - [Late through a gateway](late-through-gateways.md): two waits for a core, and a fix that only moved one.
-- [Dating uploads by the kernel's stamps](upload-stamps.md): tried, and not kept.
+- [Dating uploads by the kernel's stamps](upload-stamps.md): tried, and only what is proved late is refused.
 - [A full network](a-full-network.md): a node's own pace, needless notes and the order of forwards made meters ask again.
 - [Crowding](crowding.md): operators say when their forwards queue, and meters then spread copies in place of probes.
 - [The order of answers](order-of-answers.md): on a full link, what keeps a meter quiet passes the receipts.

@@ -934,7 +934,7 @@ A reader who had not written these found three weaker in a detail: the slow regi
 
 ## The wait before a seal
 
-`a_dawdler_is_not_waited_for_once_another_lane_has_settled_late` pinned [the bug itself](bugs/bug-late-lane-ends-the-wait.md): that a lane which is merely late ends the wait. `a_dawdler_is_waited_for_less_the_farther_away_the_author_of_a_settled_lane_is` has its four cases with the same times, where the late lane's author is far, and three more.
+`a_dawdler_is_not_waited_for_once_another_lane_has_settled_late` pinned [the bug itself](bugs/bug-late-lane-ends-the-wait.md): that a lane which is merely late ends the wait. `a_dawdler_is_waited_for_less_the_farther_away_the_author_of_a_settled_lane_is` has its four cases, and three more. The two late ones keep their times only with a round trip of 4 s. At 3 s, which is what a lane that is 1.5 s late would have, the seal waits 5 s for 2.25, so `nor_do_they_beside_one_that_is_a_second_and_a_half_away` holds that distance to the deadline.
 The trials of the deadline that the old rule was made for are unchanged, and `nor_do_they_beside_one_that_is_two_seconds_away` is a harder one. `a_report_that_reached_only_an_operator_that_lags_by_half_a_minute_is_left_out` pinned a loss, and is now an expected failure.
 
 ## With the readers' and the office's fixes

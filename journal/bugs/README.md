@@ -224,10 +224,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
-- [mailboxes-pass-memory-bound](bug-mailboxes-pass-memory-bound.md): short requests in mailboxes took a gateway past its bound on memory.
-- [nonces-crowd-out-http](bug-nonces-crowd-out-http.md): a stranger kept a gateway's HTTP meters from getting a fresh time.
-- [proxy-holds-fill-connections](bug-proxy-holds-fill-connections.md): behind HTTP/1.1 proxies, uploads that waited kept new ones out.
-- [one-meter-stops-head-end](bug-one-meter-stops-head-end.md): one meter stopped the example head-end, and small meters got no answers.
 - [announcement-blinds-gateway](bug-announcement-blinds-gateway.md): after an announcement, a gateway said "no trouble" while operators refused its uploads.
 - [burst-at-cut-off-gateway](bug-burst-at-cut-off-gateway.md): a burst can lose readings at a gateway that gets no tags.
 - [burst-needs-wider-link](bug-burst-needs-wider-link.md): a mesh whose meters all send at once needs a wider link.
@@ -255,8 +251,8 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [former-key-takes-waiting-place](bug-former-key-takes-waiting-place.md): in a stall, a former key's report kept out the report to the announced committee.
 - [full-cell-needs-right-clock](bug-full-cell-needs-right-clock.md): on a full link behind a gateway, a slow clock made a meter late.
 - [full-mesh-needs-late-cutoff](bug-full-mesh-needs-late-cutoff.md): a full mesh loses readings, or has late totals.
-- [gateway-clock-fails-tls](bug-gateway-clock-fails-tls.md): a gateway whose clock is outside the operators' certificates loses every reading.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
+- [gateway-clock-fails-tls](bug-gateway-clock-fails-tls.md): a gateway whose clock is outside the operators' certificates loses every reading.
 - [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
 - [gateway-wait-passes-cutoff](bug-gateway-wait-passes-cutoff.md): a meter obeyed its gateway's wait until after the cutoff.
 - [guess-drops-waiting-report](bug-guess-drops-waiting-report.md): a liar's wrong ticket made nodes drop a report that they had kept on time.
@@ -274,14 +270,17 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [list-open-by-udp](bug-list-open-by-udp.md): a stranger learnt who had reported, though readers needed tokens.
 - [long-busy-delays-receipt](bug-long-busy-delays-receipt.md): overloaded nodes keep a direct meter from its receipt for over a minute.
 - [mailbox-hides-reading](bug-mailbox-hides-reading.md): a polled meter kept its reading from the head-end for half of the cutoff.
+- [mailboxes-pass-memory-bound](bug-mailboxes-pass-memory-bound.md): short requests in mailboxes took a gateway past its bound on memory.
 - [mesh-stays-full](bug-mesh-stays-full.md): a mesh that was owed two intervals' receipts stayed full for ten minutes.
 - [mesh-with-little-quiet-time](bug-mesh-with-little-quiet-time.md): a mesh with short intervals or a late cutoff can still lose readings in a partition.
 - [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
 - [next-report-drops-receipt](bug-next-report-drops-receipt.md): the next report displaces the poll for the last one's receipt.
 - [no-rejection-after-handover](bug-no-rejection-after-handover.md): with private lists, a reading from before a handover gets no rejection.
+- [nonces-crowd-out-http](bug-nonces-crowd-out-http.md): a stranger kept a gateway's HTTP meters from getting a fresh time.
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
 - [notes-behind-receipts](bug-notes-behind-receipts.md): what would have kept meters quiet waited behind their receipts.
 - [old-device-takes-place](bug-old-device-takes-place.md): a report that waits under old terms keeps out one under the new.
+- [one-meter-stops-head-end](bug-one-meter-stops-head-end.md): one meter stopped the example head-end, and small meters got no answers.
 - [overload-loses-readings](bug-overload-loses-readings.md): meters that waited for receipts kept others' first copies off the operators' links.
 - [overtaking-copies](bug-overtaking-copies.md): a stranger's copies denied a meter its receipt.
 - [parcel-file-has-no-owner](bug-parcel-file-has-no-owner.md): a gateway's file of parcels can be overwritten, or left behind.
@@ -294,11 +293,13 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [power-and-backhaul-return-together](bug-power-and-backhaul-return-together.md): meters that booted late in a window flooded their link with requests for the time.
 - [presumed-link-delays-receipts](bug-presumed-link-delays-receipts.md): a presumed link delays receipts.
 - [private-lists-give-no-rejection](bug-private-lists-give-no-rejection.md): with private lists, a change of any row took the late rejection from every meter.
+- [proxy-holds-fill-connections](bug-proxy-holds-fill-connections.md): behind HTTP/1.1 proxies, uploads that waited kept new ones out.
 - [questions-take-first-copies-room](bug-questions-take-first-copies-room.md): requests for the time and for handovers filled the sockets of first copies.
 - [ready-verdict-is-called-busy](bug-ready-verdict-is-called-busy.md): an operator whose verdict was ready told a probe that it was busy.
 - [recanted-tags](bug-recanted-tags.md): two liars made a mesh's meters all send at once.
 - [receipts-starve-on-cells](bug-receipts-starve-on-cells.md): during a handover, half of a full cell's readings had no receipt.
 - [replaced-report-not-repeated](bug-replaced-report-not-repeated.md): where the cutoff is longer than an interval, a lost datagram could cost a reading.
+- [responses-reuse-message-ids](bug-responses-reuse-message-ids.md): a receipt could have the CoAP message id of an earlier note.
 - [rest-outlasts-promise](bug-rest-outlasts-promise.md): on a lossy mesh the last receipts are late.
 - [second-route-never-starts](bug-second-route-never-starts.md): a silent gateway cost every reading where the cutoff is long.
 - [silent-meter-sleeps-past-its-time](bug-silent-meter-sleeps-past-its-time.md): a meter that skipped a reading asked for the time in the next window.
