@@ -21,3 +21,10 @@ These are leads, and were not shown twice:
 One lead is struck. A record of 101 intervals on 6d60d3e3 saved only 3,770 of 15,225 reports, under a load of over 240. With 16 cores of its own, the same seed on 5c04a172 saved 11,263 of 15,602, and kept every rule. Many of its meters are late or cheat on purpose.
 
 `mesh-liars` broke M2 on bee6d361 when a liar showed three holders on 150 kbit/s for 2,000 meters. That is [held-meter-gives-way](bugs/bug-held-meter-gives-way.md), whose entry has the attempts.
+
+## Backups and errors
+
+These were seen once or twice, are not fixed, and have no test.
+
+- A file of secrets that is given as a roster or a register is quoted for 40 characters. That is some 25 digits of a token or of an anchor's key, or a whole password.
+- A restore of a backup from before `--new-key` brings the former recipient back. The next run seals to that, and removes the backup for the newer key.

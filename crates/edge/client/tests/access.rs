@@ -167,3 +167,12 @@ async fn an_authority_that_is_added_to_the_file_later_is_trusted_for_its_own_ope
         assert!(matches!(ask(&reader, other).await, Failure::Unreachable(_)));
     }
 }
+
+#[test]
+fn a_url_that_cannot_be_used_is_not_quoted_with_its_secrets() {
+    use gridsum_client::uplink::{OfficeLink, Transport};
+    for url in ["http://user:SECRET SECRET@127.0.0.1:1", "127.0.0.1:1/x?token=SECRET"] {
+        let error = OfficeLink::new(url, Transport::Http, &Access::default()).unwrap_err();
+        assert!(error.contains("127.0.0.1:1") && !error.contains("SECRET"), "{error}");
+    }
+}

@@ -4,7 +4,7 @@ use http::Uri;
 
 /// A URL with no host, or of a scheme that no server has.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is not a URL of the form https://host:port")]
+#[error("{:?} is not a URL of the form https://host:port", gridsum_protocol::quoted::shown_url(.0))]
 pub struct UnusableUrl(pub String);
 
 /// Parses a URL. Returns whether its scheme is `coap`, and its `host:port`.

@@ -53,7 +53,10 @@ impl Register {
     /// Reads a register from a file.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let read = || Self::parse(File::open(path)?);
-        read().with_context(|| format!("cannot use the register {}", path.display()))
+        // A URL that lacks its scheme is taken for a file's name.
+        let name = path.display().to_string();
+        let name = if path.exists() { name } else { gridsum_protocol::quoted::shown_url(&name) };
+        read().with_context(|| format!("cannot use the register {name}"))
     }
 
     /// Reads CSV with the roster's columns, and a column `status` that says `removed` of a meter that is gone. A

@@ -11,7 +11,7 @@ use std::sync::Arc;
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum LinkError {
     /// Not a usable URL.
-    #[error("{0:?} is not a URL of the form https://host:port")]
+    #[error("{:?} is not a URL of the form https://host:port", gridsum_protocol::quoted::shown_url(.0))]
     Url(String),
     /// An unusable certificate or token.
     #[error(transparent)]

@@ -121,3 +121,10 @@ fn a_register_with_its_states_in_other_words_confirms_no_meter_that_is_gone() {
     let with_status = csv.replace("Zustand", "Strasse,status").replace("ausgebaut", "Am Kai,");
     assert!(Register::parse(with_status.as_bytes()).is_ok_and(confirms));
 }
+
+#[test]
+fn a_url_that_is_taken_for_a_file_is_not_quoted_with_its_secrets() {
+    let error =
+        gridsum_register::Register::read("host/meters.csv?token=SECRET".as_ref()).unwrap_err().to_string();
+    assert!(error.contains("host/meters.csv") && !error.contains("SECRET"), "{error}");
+}
