@@ -68,9 +68,11 @@ impl Acquaintance {
         (0..=LATER_FIELDS).find_map(padded)
     }
 
-    /// A run without a break has kept its disk too, which is all that an earlier format says.
-    fn kept_by(&self, store: StoreId) -> Option<Kept> {
-        Some(self.kept.unwrap_or(Kept { store, since: self.whole.since })).filter(|it| it.store == store)
+    /// A run without a break has kept its disk too, which is all that an earlier format says. It names no store, so after a
+    /// break it might be the sound beginning of a damaged one.
+    fn kept_by(&self, store: StoreId, has_run_on: bool) -> Option<Kept> {
+        let while_whole = has_run_on.then_some(Kept { store, since: self.whole.since });
+        self.kept.or(while_whole).filter(|it| it.store == store)
     }
 }
 
@@ -312,7 +314,8 @@ impl<E: Runtime> Voucher<E> {
         // An anchor of an earlier version keeps its store's name when it starts on a damaged file.
         let is_newly_damaged = read.about.was_damaged && own.is_some_and(|it| it.run != run);
         let has_kept = !is_broken && !is_newly_damaged && read.cell.version >= *version;
-        let still_kept = unbroken.or(own).filter(|_| has_kept).and_then(|it| it.kept_by(store));
+        let still_kept =
+            unbroken.or(own).filter(|_| has_kept).and_then(|it| it.kept_by(store, unbroken.is_some()));
         let kept = still_kept.or(Some(Kept { store, since: now }));
         let whole_from_ms = unbroken.map_or(Some(seen.about.up_ms), |known| known.whole_from_ms);
         let acquaintance = |life, whole, peers_limit| Acquaintance {
@@ -400,11 +403,12 @@ mod tests {
     }
 
     #[test]
-    fn a_cell_of_the_second_format_has_been_kept_for_as_long_as_it_was_whole() {
+    fn a_cell_of_the_second_format_has_been_kept_only_for_as_long_as_it_is_whole() {
         let content = wire::encode_versioned(&(7_u64, 500_u64, [20_u64, 30], Some(40_u64)));
         let read = Read { cell: Cell { version: 1, content }, floor: 0, about: About::default() };
         let held = Acquaintance::of(&read).unwrap();
         assert_eq!((held.peers_limit, held.run), (Some(40), None));
-        assert_eq!(held.kept_by([1; 16]).map(|it| it.since), Some(500));
+        let since = |has_run_on| held.kept_by([1; 16], has_run_on).map(|it| it.since);
+        assert_eq!([true, false].map(since), [Some(500), None]);
     }
 }
