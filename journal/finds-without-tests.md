@@ -28,3 +28,10 @@ These were seen once or twice, are not fixed, and have no test.
 
 - A file of secrets that is given as a roster or a register is quoted for 40 characters. That is some 25 digits of a token or of an anchor's key, or a whole password.
 - A restore of a backup from before `--new-key` brings the former recipient back. The next run seals to that, and removes the backup for the newer key.
+
+## Damaged anchors
+
+Both were shown on real processes, and are in [that bug's entry](bugs/bug-damaged-anchor-allows-count.md).
+
+- A node is upgraded before its anchor, against the changelog. If that anchor's file is damaged, `cells.damaged` is removed, and the node is restored, two liars and two rebooted peers can lose saved readings.
+- While `cells.damaged` lies at an anchor, its node waits for all six peers after a blackout.
