@@ -88,6 +88,6 @@ the series, the losses and other homes' estimates make no use of it. In JSON, an
 | `below_statements` | come to less than the statements, by more than their rounding and [their gaps](#gaps) explain |
 | `above_statements` | come to more, and the statements leave no interval out. A move counts from midnight, so the hours until the display was read can cause either |
 | `beyond_class` | leave more energy than the meter's class allows |
-| `lacks_figure` | came without a ratio or an export, and a statement of their days has one |
+| `lacks_figure` | came without a ratio that the meter has stated, or an export that a statement of their days has |
 
 `shared_by` is `display` or `enrolment` if that has decided the invoice's part of a statement. `gap_kwh` is the import and export that displays have moved into the invoice [across a gap](#gaps), and is negative for what they moved out. `forgotten_fall` is true as above, and the basis is then `spread` at best. `doubts` says all this in sentences.

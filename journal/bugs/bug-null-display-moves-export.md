@@ -11,3 +11,5 @@
 **Test.** `a_figure_that_a_row_left_out_is_not_taken_for_zero_once_a_statement_has_it` fails without the fix.
 
 **Cost.** A row that was multiplied by hand, and has no `ratio`, must be given again with 1 there.
+
+**Attack.** An independent test billed 6 kWh for 60, since the row's days had a blank statement or none. Any statement's ratio now counts, at one query for each row. `a_row_without_its_ratio_settles_no_days_that_have_no_figures` has that case.

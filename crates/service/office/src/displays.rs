@@ -159,9 +159,14 @@ impl Display {
         self.figures.map(|it| it & !LEFT_OUT)
     }
 
-    /// Whether a statement shows that the row needs a ratio or an export which it has left out.
-    pub fn lacks_figure_of(&self, statement: &Statement) -> bool {
-        self.left_out().into_iter().zip(has_ratio_and_export(statement)).any(|(lacks, has)| lacks && has)
+    /// Whether it has left out a ratio, and any statement of its meter has one.
+    pub async fn lacks_ratio(&self, store: &Store) -> anyhow::Result<bool> {
+        Ok(self.left_out()[0] && !with_ratio_and_export(store, &[self.meter]).await?[0].is_empty())
+    }
+
+    /// Whether it has left out an export that this statement has.
+    pub fn lacks_export_of(&self, statement: &Statement) -> bool {
+        self.left_out()[1] && has_ratio_and_export(statement)[1]
     }
 
     /// Whether it was given no ratio, and no export.

@@ -888,3 +888,14 @@ fn a_figure_that_a_row_left_out_is_not_taken_for_zero_once_a_statement_has_it() 
         ["apportioned 384 40 lacks_figure", "apportioned 384 0 lacks_figure", "apportioned 100 0 settled"]
     );
 }
+
+/// Meter 1's first week is blank, with a ratio. Meter 2 states nothing until the second.
+#[test]
+fn a_row_without_its_ratio_settles_no_days_that_have_no_figures() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let ([a, b, _], office) = (weeks(&town), town.open_office());
+    record(&town, 0, "", "1,2025-10-27,0,0,2025-11-03,6,0\n2,2025-10-27,0,0,2025-11-03,6,0");
+    town.send(&office, [blank(&a, 1), stated(&b, 2)].map(|it| Statement { has_ratio: true, ..it }));
+    let bills = [1, 2].map(|meter| billed(&town, meter, 0));
+    assert!(bills.iter().all(|it| it.ends_with("lacks_figure")), "{bills:?}");
+}

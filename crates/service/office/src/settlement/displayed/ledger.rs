@@ -86,22 +86,23 @@ impl Ledger {
         timeline: &Timeline,
         class: Class,
         displays: &[&Display],
+        lacks_ratio: &[bool],
     ) -> anyhow::Result<Self> {
         let mut this = Self { class, rows: Vec::new(), stated: Vec::new(), gaps: Vec::new() };
-        for display in displays {
+        for (display, &lacks_ratio) in displays.iter().zip(lacks_ratio) {
             let cuts = |at: Interval| {
                 !timeline.changes.contains(&at) && periods.iter().any(|it| it.0.lies_in_part(it.1, at))
             };
-            let lacks_figure = |reach: &Reach| {
+            let lacks_export = |reach: &Reach| {
                 periods.iter().any(|(period, account)| {
                     let is_reached = |it: &&Statement| {
                         !common(&period.period.calendar.intervals(it.stay), &reach.stated).is_empty()
                     };
-                    account.statements.iter().filter(is_reached).any(|it| display.lacks_figure_of(it))
+                    account.statements.iter().filter(is_reached).any(|it| display.lacks_export_of(it))
                 })
             };
             let reach = match timeline.reach(display.days()?) {
-                Some(it) if lacks_figure(&it) => Err(Displayed::LacksFigure),
+                Some(it) if lacks_ratio || lacks_export(&it) => Err(Displayed::LacksFigure),
                 Some(it) if cuts(it.stated.start) || cuts(it.stated.end) => Err(Displayed::CutsStatement),
                 reach => reach.ok_or(Displayed::DaysNotBilled),
             };

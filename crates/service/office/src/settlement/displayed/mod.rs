@@ -38,7 +38,7 @@ pub enum Displayed {
     AboveStatements,
     /// They leave more energy than the meter's class allows.
     BeyondClass,
-    /// They came without a ratio or an export, and a statement of their days has one.
+    /// They came without a ratio that the meter has stated, or an export that a statement of their days has.
     LacksFigure,
 }
 
@@ -140,7 +140,11 @@ impl Settlement {
         );
         let class =
             if periods.iter().any(|it| it.1.is_industrial) { Class::Industrial } else { Class::Household };
-        Ledger::new(&periods, &Timeline::of(account, &self.periods)?, class, rows)
+        let mut lacks_ratio = Vec::new();
+        for row in rows {
+            lacks_ratio.push(row.lacks_ratio(&self.store).await?);
+        }
+        Ledger::new(&periods, &Timeline::of(account, &self.periods)?, class, rows, &lacks_ratio)
     }
 
     /// The days of this period among these, if there are any.
