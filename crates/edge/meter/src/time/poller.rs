@@ -9,7 +9,7 @@ use super::ceiling::TimeCeiling;
 use super::floor::{TimeFloor, vouched};
 use crate::exchange::{SharedLink, Token, jitter};
 use crate::network::{Address, Network, Opens, Reception, TokenGenerator, Transmit};
-use crate::waits::{ACK_TIMEOUT_MS, TIME_TIMEOUT_MS_MIN};
+use crate::waits::{ACK_TIMEOUT_MS, LAST_TIME_TRIES_MS, TIME_TIMEOUT_MS_MIN};
 use crate::{Meter, Storage};
 use alloc::vec;
 use alloc::vec::Vec;
@@ -308,6 +308,8 @@ impl TimePoller {
             false => (EXCHANGE_BYTES, longest_ms / 2),
             // The first `f` may be dead, and must leave time for the next and for the report.
             true if is_known => (EXCHANGE_BYTES / 2, if is_early { longest_ms / 2 } else { u64::MAX }),
+            // Or it may only be losing datagrams, as a crowded operator's does. The report then needs time for its own tries.
+            true if 4 * longest_ms < LAST_TIME_TRIES_MS => (0, 0),
             // The link may be the meter's own, and come back just before the cutoff.
             true => (EXCHANGE_BYTES, longest_ms + longest_ms / 2),
         };

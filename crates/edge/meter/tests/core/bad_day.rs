@@ -303,6 +303,14 @@ fn a_backhaul_that_returns_in_the_window_loses_no_reading_and_takes_six_datagram
     }
 }
 
+/// A quarter each way is what crowded operators' links lose.
+#[test]
+fn meters_that_return_on_a_path_that_loses_a_quarter_get_the_time_before_the_cutoff() {
+    let case = Case { meters: 1_000, bit_s: 6_660_000, loss_percent: 25, last: 10, ..CARRIER };
+    let lost = play(Case { outage: (CARRIER.outage.0, 10 * INTERVAL_MS + 15_000), ..case }).lost;
+    assert_eq!(lost, [0]);
+}
+
 #[test]
 fn a_cell_loses_no_reading_to_a_handover_and_spends_little_on_the_time() {
     for (has_crystal, upkeep_max) in [(false, 0.25), (true, 0.1)] {
