@@ -11,6 +11,7 @@ use super::Host;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::{Interval, Threshold, UnixMs};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// A group that has waited this long is in a queue.
 const QUEUED_MS: u64 = 1_000;
@@ -22,14 +23,18 @@ const HICCUP_MS_MAX: u64 = 3_000;
 const BEHIND_FOR_MS: u64 = 8_000;
 /// A round stays crowded for this long, so that one meter's answers agree.
 const CROWDED_FOR_MS: u64 = 3_000;
+/// And for so many times as long as it has been. Copies and fetches fill the links long after the last forward.
+const AFTERMATH_TIMES: u64 = 3;
+/// What has queued during a pause or a cut leaves within this on links that have room, so none of it is given up.
+const DRAIN_MS: u64 = 2_000;
 /// By this age a group's meters have had the word, and peers have begun to fetch its reports.
 const TOO_LATE_MS: u64 = 3_000;
 
-/// Until when each peer is behind, and each round is crowded.
+/// Until when each peer is behind, and from when until when each round is crowded.
 #[derive(Default)]
 pub(super) struct Crowding {
     behind: BTreeMap<PublicKey, u64>,
-    crowded: BTreeMap<Interval, u64>,
+    crowded: BTreeMap<Interval, Range<u64>>,
 }
 
 impl Crowding {
@@ -49,23 +54,20 @@ impl Crowding {
     }
 
     /// Notes a group whose reports have not reached a quorum, and returns whether it is no longer to be forwarded.
-    ///
-    /// Its round then stays crowded. The links are no freer for it, since copies and fetches take the forwards' place.
     pub fn gives_up(&mut self, interval: Interval, threshold: Threshold, age_ms: u64, now_ms: u64) -> bool {
         if age_ms >= QUEUED_MS && self.behind.len() + 1 >= threshold.quorum() {
-            let until_ms = self.crowded.entry(interval).or_default();
-            *until_ms = (*until_ms).max(now_ms + CROWDED_FOR_MS);
+            let spell = self.crowded.entry(interval).or_insert(now_ms..now_ms);
+            spell.end = now_ms + CROWDED_FOR_MS + AFTERMATH_TIMES * (now_ms - spell.start);
         }
-        let until_ms = self.crowded.get_mut(&interval).filter(|_| age_ms >= TOO_LATE_MS);
-        until_ms.map(|it| *it = u64::MAX).is_some()
+        age_ms >= TOO_LATE_MS && self.crowded.get(&interval).is_some_and(|it| now_ms >= it.start + DRAIN_MS)
     }
 
     /// Marks the rounds that are crowded, and those that no longer are.
     pub fn mark(&mut self, host: &impl Host, now_ms: u64, time_of_day: UnixMs) {
         self.behind.retain(|_, until_ms| now_ms < *until_ms);
-        self.crowded.retain(|&interval, until_ms| {
+        self.crowded.retain(|&interval, spell| {
             let is_open = time_of_day <= host.committee(interval).schedule().cutoff(interval);
-            let is_crowded = now_ms < *until_ms;
+            let is_crowded = now_ms < spell.end;
             if is_open && let Some(marks) = host.marks(interval) {
                 marks.note_crowded(is_crowded);
             }

@@ -603,6 +603,8 @@ enum Peer {
     Away(u64),
     /// It is a second away, and its stream stalls for two more now and then.
     Stuttering,
+    /// It confirms nothing from the first second to the sixth, and otherwise one in each period.
+    Interrupted,
     /// It confirms one in every 200 ms, which is a third of what comes.
     Full,
 }
@@ -614,6 +616,8 @@ struct Crowd {
     seconds: [Vec<u64>; 2],
     /// The longest that a group had waited when it was sent to the last peer.
     waited_ms: u64,
+    /// The groups that it was sent.
+    sent: BTreeSet<u64>,
 }
 
 /// Reports come for so long, for the round of this index. The first round's cutoff is at `cutoff_ms`.
@@ -632,6 +636,7 @@ fn play_crowd(peers: [Peer; 6], burst_ms: u64, round: u64, cutoff_ms: u64) -> Cr
             let peer = counterpart(&town.committee, 0, key).unwrap();
             unconfirmed[peer.index()].push_back((now_ms, forward.number));
             for serial in forward.groups.iter().filter_map(|it| it.serial).filter(|_| peer == Operator(7)) {
+                crowd.sent.insert(serial);
                 crowd.waited_ms = crowd.waited_ms.max(now_ms - relay.groups[&serial].since_ms);
             }
         }
@@ -643,6 +648,8 @@ fn play_crowd(peers: [Peer; 6], burst_ms: u64, round: u64, cutoff_ms: u64) -> Cr
                     sent.partition_point(|it| it.0 + 1_000 <= now_ms)
                 }
                 Peer::Stuttering => sent.partition_point(|it| it.0 + 2_900 <= now_ms),
+                Peer::Interrupted if (1_000..6_000).contains(&now_ms) => 0,
+                Peer::Interrupted => sent.len().min(1),
                 Peer::Full => sent.len().min(usize::from(now_ms % 200 == 0)),
             };
             sent.drain(..count).for_each(|(_, it)| relay.take_received(town.link_key(operator), it, now_ms));
@@ -660,15 +667,22 @@ fn a_round_is_crowded_while_four_peers_are_behind_whatever_the_other_two_do() {
     use Peer::*;
     for other in [Dead, Away(0), Full] {
         let [seconds, later] = play_crowd([other, other, Full, Full, Full, Full], 1_200, 0, 60_000).seconds;
-        assert!(seconds[0] <= 3 && seconds.len() <= 5 && later.is_empty(), "{seconds:?}");
+        assert!(seconds[0] <= 3 && seconds.len() <= 12 && later.is_empty(), "{seconds:?}");
     }
 }
 
 #[test]
 fn a_crowded_relay_gives_up_forwards_that_are_too_late_and_its_round_then_stays_crowded() {
-    let Crowd { seconds: [seconds, _], waited_ms } = play_crowd([Peer::Full; 6], 10_000, 0, 60_000);
+    let Crowd { seconds: [seconds, _], waited_ms, .. } = play_crowd([Peer::Full; 6], 10_000, 0, 60_000);
     assert!(seconds[0] <= 3 && seconds.iter().copied().eq(seconds[0]..=40), "{seconds:?}");
-    assert!(waited_ms <= 3_500, "{waited_ms} ms");
+    assert!(waited_ms <= 4_500, "{waited_ms} ms");
+}
+
+#[test]
+fn after_a_short_cut_nothing_is_given_up_and_the_round_soon_has_room_again() {
+    let Crowd { seconds: [seconds, _], sent, .. } = play_crowd([Peer::Interrupted; 6], 10_000, 0, 60_000);
+    assert!(seconds.iter().all(|&it| it < 15), "{seconds:?}");
+    assert_eq!(sent.len(), 100);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //!
 //! - It goes on until a quorum hold the report or have been sent it, so that liars cannot choose its only honest holder. It stops
 //!   at `f + 1` holders only if a copy has met silence, since links may then be full.
-//! - Whatever tags say, it asks `f + 1` operators by half of its time.
+//! - Whatever tags say, it asks `f + 1` operators by half of its time. Without the word of `f + 1`, so many must answer.
 //! - Only the word of `f + 1` takes away its last resort.
 //! - An operator that says something else is made a relay, once. If it lies, that costs only its own link.
 //!
@@ -24,8 +24,8 @@ pub(super) struct Crowding {
     /// The operators that have ever said the word, and those that have last said something else.
     saying: OperatorSet,
     denying: OperatorSet,
-    /// Whether the last answer had the word.
-    is_last_said: bool,
+    /// Whether the last answer had the word. After the cutoff, only answers in turn count.
+    pub is_last_said: bool,
     /// Whether it takes the word of `f + 1` to count at all, since a liar's would cost too much.
     pub is_wary: bool,
     /// The operators that have been asked to relay.
@@ -95,6 +95,7 @@ impl Crowding {
 }
 
 impl Owed {
+    /// `asked` are the operators that count as asked.
     pub fn new(direct: &Direct, turns: &Turns, asked: OperatorSet, threshold: Threshold) -> Self {
         let (awaited, holders, copied) = (direct.awaited().0, direct.holders(), direct.copied.0);
         let unreached = awaited & !holders.0;

@@ -229,3 +229,63 @@ fn on_a_mesh_s_timetable_two_liars_word_draws_no_further_copy() {
     assert_proves(&meter, &world, Verdict::Saved);
     assert_eq!((log.sent[0].to, log.counts().0), (liars[0], 2));
 }
+
+/// Two operators are dead, and the first two probes that the others are sent after the totals are lost.
+#[test]
+fn nor_do_two_lost_probes_beside_two_dead_operators_keep_the_answer_back_for_longer() {
+    let world = World::new(7);
+    let order = order(&world);
+    for (dead, start) in pairs().flat_map(|it| starts().step_by(5).map(move |at| (it, at))) {
+        let (mut meter, mut relays) = (world.relayed(start), Relays::forwarding(&world, 300));
+        let (mut crowded, mut losses) = (Crowded::new(&world), 0..2);
+        Link::GOOD.run(&mut meter, start..CUTOFF + 61_000, |to, now, it| match to {
+            _ if dead.iter().any(|&place| order[place] == to) => Vec::new(),
+            _ if now < CUTOFF + 1_000 => (relays.serve(to, now, it), crowded.serve(to, now, it)).1,
+            _ if losses.next().is_some() => Vec::new(),
+            _ => relays.serve(to, now, it),
+        });
+        assert_proves(&meter, &world, Verdict::Saved);
+    }
+}
+
+/// The committee is calm. The liar shows four tags with only its own word, and the next two requests are lost.
+#[test]
+fn one_liar_s_word_and_two_lost_requests_do_not_put_a_receipt_off_until_the_cutoff() {
+    let world = World::new(7);
+    let order = order(&world);
+    for start in starts().take(75) {
+        let (mut meter, mut relays) = (world.relayed(start), Relays::forwarding(&world, 300));
+        let mut losses = 0..2;
+        Link::GOOD.run(&mut meter, start..CUTOFF, |to, now, it| match to == order[0] {
+            true => {
+                let tag = |of: Operator| {
+                    let backlog_s = if of == to { CROWDED_BACKLOG_S } else { 0 };
+                    let key = &world.dealer.ticket_keys()[of.index()];
+                    CustodyTag::new(key, &world.parcel.id(), Outlook { backlog_s, ..Outlook::default() })
+                };
+                let note = CustodyNote::new([0, 4, 5, 6].map(|it| order[it]).into_iter().collect(), tag);
+                vec![(now, respond_at_length(it, &Response::Custody(note)))]
+            }
+            false if losses.next().is_some() => Vec::new(),
+            false => relays.serve(to, now, it),
+        });
+        assert_proves(&meter, &world, Verdict::Saved);
+    }
+}
+
+#[test]
+fn after_the_cutoff_a_word_out_of_turn_puts_no_request_off() {
+    let world = World::new(7);
+    let (mut meter, mut crowded) = (world.relayed(CLOSE), Crowded::new(&world));
+    Link::GOOD.run(&mut meter, CLOSE..CUTOFF, |to, now, it| crowded.serve(to, now, it));
+    let mut ask = || {
+        let now = meter.poll_timeout().unwrap();
+        (now, meter.poll_transmit(now).unwrap())
+    };
+    let ((_, (liar, kept)), (now, (honest, probe))) = (ask(), ask());
+    assert!(meter.handle(now, &world.notice(honest, &probe, Notice::Pending, 0)));
+    meter.poll_transmit(now).unwrap();
+    let due = meter.poll_timeout();
+    assert!(meter.handle(now, &world.notice(liar, &kept, Notice::Pending, CROWDED_WAIT_MS)));
+    assert!(meter.poll_timeout() <= due.map(|it| it.max(now + 2_000)), "{due:?} from {now}");
+}
