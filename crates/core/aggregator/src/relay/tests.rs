@@ -603,7 +603,7 @@ enum Peer {
     Away(u64),
     /// It is a second away, and its stream stalls for two more now and then.
     Stuttering,
-    /// It confirms nothing from the first second to the sixth, and otherwise one in each period.
+    /// It confirms nothing from the first second to the sixth, and otherwise all at once.
     Interrupted,
     /// It confirms one in every 200 ms, which is a third of what comes.
     Full,
@@ -649,7 +649,7 @@ fn play_crowd(peers: [Peer; 6], burst_ms: u64, round: u64, cutoff_ms: u64) -> Cr
                 }
                 Peer::Stuttering => sent.partition_point(|it| it.0 + 2_900 <= now_ms),
                 Peer::Interrupted if (1_000..6_000).contains(&now_ms) => 0,
-                Peer::Interrupted => sent.len().min(1),
+                Peer::Interrupted => sent.len(),
                 Peer::Full => sent.len().min(usize::from(now_ms % 200 == 0)),
             };
             sent.drain(..count).for_each(|(_, it)| relay.take_received(town.link_key(operator), it, now_ms));

@@ -206,6 +206,14 @@ impl TimePoller {
                 self.next_source = match spared_link {
                     _ if deadline.is_none() || (is_first && !is_enough) => 0,
                     Some(_) if is_link_up => now + moment_ms,
+                    // The path may only be losing datagrams, as a crowded operator's link does. A mesh has no room for these tries.
+                    Some(link)
+                        if network.link.is_none()
+                            && 4 * longest_ms < LAST_TIME_TRIES_MS
+                            && !link.needs_notes(committee.schedule()) =>
+                    {
+                        now + TIME_TIMEOUT_MS_MIN
+                    }
                     Some(link) => {
                         now + self.pause_ms(
                             link,
@@ -308,8 +316,6 @@ impl TimePoller {
             false => (EXCHANGE_BYTES, longest_ms / 2),
             // The first `f` may be dead, and must leave time for the next and for the report.
             true if is_known => (EXCHANGE_BYTES / 2, if is_early { longest_ms / 2 } else { u64::MAX }),
-            // Or it may only be losing datagrams, as a crowded operator's does. The report then needs time for its own tries.
-            true if 4 * longest_ms < LAST_TIME_TRIES_MS => (0, 0),
             // The link may be the meter's own, and come back just before the cutoff.
             true => (EXCHANGE_BYTES, longest_ms + longest_ms / 2),
         };
