@@ -289,3 +289,21 @@ fn after_the_cutoff_a_word_out_of_turn_puts_no_request_off() {
     assert!(meter.handle(now, &world.notice(liar, &kept, Notice::Pending, CROWDED_WAIT_MS)));
     assert!(meter.poll_timeout() <= due.map(|it| it.max(now + 2_000)), "{due:?} from {now}");
 }
+
+/// The fleet's own polls fill the links after the totals, so that a quarter of the datagrams are lost.
+#[test]
+#[should_panic(expected = "known issue: crowded-meter-answers-late")]
+fn nor_do_links_that_stay_full_after_the_totals() {
+    let world = World::new(7);
+    let dead = &order(&world)[..2];
+    for (start, seed) in (0..1_000).map(|seed| (CLOSE + 47 * seed, seed)) {
+        let (mut meter, mut relays) = (world.relayed(start), Relays::forwarding(&world, 300));
+        let (mut crowded, link) = (Crowded::new(&world), Link { loss: 0.25, seed, ..Link::GOOD });
+        link.run(&mut meter, start..CUTOFF + 61_000, |to, now, it| match to {
+            _ if dead.contains(&to) => Vec::new(),
+            _ if now < CUTOFF + 1_000 => (relays.serve(to, now, it), crowded.serve(to, now, it)).1,
+            _ => relays.serve(to, now, it),
+        });
+        assert!(meter.direct().outcome().is_some(), "known issue: crowded-meter-answers-late: seed {seed}");
+    }
+}
