@@ -1,6 +1,6 @@
 # A full network
 
-**Current.**
+**Current,** and [crowding](crowding.md) has since cured most of what it left.
 
 **Problem.** Ten million meters beside two liars [lost 1 to 18%](the-bad-day-on-separate-machines.md) on a network that carried about 110,000 datagrams a second. We suspected needless probes and notes.
 

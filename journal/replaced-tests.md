@@ -951,6 +951,6 @@ None of these plays a fault.
 ## A meter's share of full links
 
 `a_meter_whose_report_waits_to_be_forwarded_keeps_to_its_share_of_the_operators_links` was an expected failure. Its model operators stated their lag, as nodes then did. A meter that acted on a bare lag failed 18 other tests, since one liar or a backlog of checks states one too. So nodes now [say that they are crowded](crowding.md), and the model says that.
-The meter's start, the span and the limit of five datagrams are the same. It now plays 200 meters and not one, and also bounds their copies in each second. The old model still serves `the_last_copies_of_a_fleet_do_not_come_in_the_same_moments`.
+The meter's start, the span and the limit of five datagrams are the same. It now plays 200 meters and not one, and also bounds their copies in each second. A second reader found that real nodes can still show the old scene, so the old test is back, as the expected failure of [another bug](bugs/bug-lag-without-the-word.md).
 
 `a_plan_that_does_not_parse_cannot_redraw_the_screen` showed that its attack struck by finding it quoted. A plan is no longer quoted at all, which it now asserts. It makes the same attack by a folder's name too, with the former assertion.

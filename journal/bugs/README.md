@@ -204,15 +204,18 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [burst-on-full-cell](bug-burst-on-full-cell.md): a burst on a full link loses readings if its gateway is cut off.
+- [crowded-meter-answers-late](bug-crowded-meter-answers-late.md): after crowding, a meter can wait over a minute for its answer.
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md): a stranger can put off the end of admission at a node that lacks pads.
 - [full-cell-loses-to-bunching](bug-full-cell-loses-to-bunching.md): a small cell with room for little but parcels loses some until its meters have settled.
 - [held-meter-gives-way](bug-held-meter-gives-way.md): on a full link, two liars can keep a meter from asking anyone else.
+- [lag-without-the-word](bug-lag-without-the-word.md): meters that do not hear of crowding still fill a full network.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md): datagrams that outgrow a paused node's socket are lost.
 - [lost-receipt-waits-on-full-cell](bug-lost-receipt-waits-on-full-cell.md): on a full cell, a meter whose receipt is lost can wait over a quarter of an hour for it.
 - [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
 - [mesh-without-quiet-time](bug-mesh-without-quiet-time.md): a full mesh whose timetable has no quiet time loses readings to a rotation.
 - [old-receipts-wait-for-quiet-time](bug-old-receipts-wait-for-quiet-time.md): after an outage of over an interval, old receipts come minutes after their totals.
 - [rare-polls-lose-readings](bug-rare-polls-lose-readings.md): a meter that is polled every four hours, and has declared no drift, loses over half of its readings.
+- [time-comes-too-late-on-lossy-path](bug-time-comes-too-late-on-lossy-path.md): a meter that returns on a lossy path may not get the time before the cutoff.
 - [unmarked-late-upload](bug-unmarked-late-upload.md): a node that stood still counts a late upload that does not say so.
 - [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
 

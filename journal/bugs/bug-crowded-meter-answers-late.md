@@ -1,6 +1,6 @@
 # crowded-meter-answers-late: after crowding, a meter can wait over a minute for its answer
 
-**Open,** and fixed in part. Beside two dead operators, on a link that meets the table and a path that lost 2%, 49 of 10,000 meters had their answers over 60 s after the totals. Ten still do, the last after 84 s. On the poor link, ten million lose next to no reading, but up to 22% of them wait that long, and the last 89 s. It came with [crowding](../crowding.md), in 61025b59.
+**Open.** It is fixed in part. Beside two dead operators, on a link that meets the table and a path that lost 2%, 49 of 10,000 meters had their answers over 60 s after the totals. Ten still do, the last after 84 s. On the poor link, ten million lose next to no reading, but up to 22% of them wait that long, and the last 89 s. It came with [crowding](../crowding.md), in 61025b59.
 
 **Found by** an independent test of that commit, first on paper and then on the rig.
 

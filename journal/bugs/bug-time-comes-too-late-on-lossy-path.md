@@ -1,6 +1,6 @@
 # time-comes-too-late-on-lossy-path: a meter that returns on a lossy path may not get the time before the cutoff
 
-**Open,** and fixed in part. A meter that has been cut off cannot sign its reading until it has the time. If its path loses a quarter each way, as a crowded operator's link does, about one in 1,000 gets that too late. It was 15.
+**Open.** It is fixed in part. A meter that has been cut off cannot sign its reading until it has the time. If its path loses a quarter each way, as a crowded operator's link does, about one in 1,000 gets that too late. It was 15.
 
 **Found by** the rig's carrier at 7.5 million on the poor link, which lost one reading of 20,000. It had never been sent.
 
