@@ -61,7 +61,7 @@ These are of the final rules, on seeds 21 and up, and each record went to `grids
 | row of the rig | d9c22dcf lost | must | lost | totals, s after the cutoff |
 |---|--:|--:|--:|--:|
 | `sharp`: five million on the strict link, of 29,850 | 2 to 14 | none | 0, 0, 0 | 1, 2, 2 |
-| `carrier`: five million there, of 20,000 | 1.7 to 2.4% | none | 0, and 0 and 0 with earlier rules | 1, 1, 3 |
+| `carrier`: five million there, of 20,000 | 1.7 to 2.4% | none | 0, 0 | 1, 1 |
 | `poor`: 7.5 million, of 30,000 | 1.5 to 2.9% | none | 0, 0, 0 | 20, 12, 15 |
 | `poor-carrier`, of 20,000 | 9 to 10% | none | 0, **2,** 0 | 46, 56, 42 |
 | `ten`: ten million, of 30,000 | 12 to 13% | 150 | 21, 14, 17 | 40, **62,** 38 |
