@@ -12,3 +12,5 @@ It fed itself, too: a peer's requests were served in line with its other message
 **Tests.** `what_a_peer_has_missed_never_does_and_nor_does_a_first_amendment` and `requests_that_wait_to_be_served_hold_up_no_heartbeat_and_their_repeats_do_not_pile_up` fail without the fix.
 
 **Cost.** Each liar can take a sixth of a core from the rounds by asking, and all peers together one thread. That was the bound before too, but at a low priority.
+
+**Replayed.** Beside the same busy loops, both kinds of worker served all 24 totals 5 or 6 s after the close.

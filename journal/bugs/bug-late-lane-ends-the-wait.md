@@ -21,3 +21,5 @@ A peer is now not timed for 10 s after a silence of 2.5 s, and one that has not 
 To go by the nearest five was not chosen, since liars can be among them and then leave the far one to be needed. The price is that a far operator which only returns at the cutoff does not shorten the wait.
 
 It also found that with a mesh's cutoff of 110 s, a stalled operator beside one half a second away brought the totals 2 s late: the room was reckoned from 20 s, where only 10 are left. It is now reckoned from whichever is less. The test of the limit has that row.
+
+Played again on real nodes, the first counted all 301 readings, and the second had its totals 111.8 s after the close.

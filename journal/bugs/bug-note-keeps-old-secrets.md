@@ -16,3 +16,5 @@
 
 **Attack.** An independent test found that such meters got no receipt at all. A meter on a thin link probes first, and asks for the verdict only after a notice that its ticket key authenticates. Nodes with public lists kept no such keys, which the round's long stay had hidden.
 Every node now keeps the ticket keys of past rosters and epochs for as long as their lists, as those with private lists did. They open no reading, and take 24 bytes for each meter, on disk and in memory. `a_removed_operator_and_its_epochs_reports_are_refused` now checks that they are kept.
+
+**Replayed.** Both first tests had all seven erase after 10 or 11 s. The attack's real meter, which had had no receipt, had one 70 s after its link was mended. Its whole meshes were not played again.
