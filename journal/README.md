@@ -235,6 +235,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 
 ## Attacking it
 
+- [Nine tests of d9c22dcf and of its fixes](testing-the-fixes.md): what each found, and how often a fix was itself broken. [Where things stood](where-things-stood-at-d9c22dcf.md) before.
 - [The lab](lab.md) and [the checker](checker.md).
 - [The fleet](fleet.md): millions of separate meters on a few cores, and two things that they found in the node.
 - [A cheap lab](a-cheap-lab.md): reports from tables, receipts verified in bulk, and a node's pads in lanes.

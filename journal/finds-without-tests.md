@@ -1,7 +1,5 @@
 # Finds that have no test yet
 
-The loss on a full network now has [its entry](bugs/bug-late-forwards-fill-network.md) and its expected failure.
-
 These break M2, and lose no reading:
 
 - **A meter that returns from an outage can lose over half of its time before it asks an honest relay.** It seems to wait for a new moment, in the first half of the time left, and a faulty relay's turn comes on top. [The last check](the-last-check-of-the-bad-day.md#what-broke) saw 18 and 11 such meters in `bad-day-carrier` and `bad-day-power`, and a trial 24.
@@ -35,3 +33,22 @@ Both were shown on real processes, and are in [that bug's entry](bugs/bug-damage
 
 - A node is upgraded before its anchor, against the changelog. If that anchor's file is damaged, `cells.damaged` is removed, and the node is restored, two liars and two rebooted peers can lose saved readings.
 - While `cells.damaged` lies at an anchor, its node waits for all six peers after a blackout.
+
+## Readers
+
+- A feed that is cut off takes 5 s of silence for "no other feed". So if the broker, or its link to it, pauses for 7 s, it [overwrites a healthy feed's figures](bugs/bug-second-feed-blanks-figures.md) until the next interval. That was shown twice. It could count silence only once a ping has been answered promptly.
+- The system's estimate had a bias of 1.2% beside a district that never has a total. After a change to summer time, `if_powered_kw` was 29 to 56% low on made-up homes whose habits moved by an hour.
+
+## Leads from the tests of d9c22dcf
+
+These were read, or seen once.
+
+- With spot prices the first period has no calendar yet, so a restore then begins a journal unasked, and loses that month's moves.
+- A receipt takes five of the old committee. Once leavers are deleted, a meter that was offline may find too few.
+- After a stall that hid a handover to a shorter cutoff, 15 readings were told `late`.
+- Python's ranges have no guard against a liar that gives one interval at a time.
+- `gridsum_mailbox_write` can settle two reports in one call, and `gridsum_receipt` keeps only the last.
+- An office that is restored after all of an epoch's operators have left cannot learn which meters are silent.
+- A meter's `--utility-ca`, the feed's `--mqtt-ca` and the system's authorities are read only once.
+- A tmpfs, or a second local disk, passes for a backup's other machine.
+- On a slow disk, old secrets once lasted 39 s.

@@ -900,7 +900,7 @@ An office that we started late beside one of those runs gave the same error, so 
 
 ## With the count of five
 
-No limit, timing, workload or seed of a fault test changed. The cap on the manual's words, which is none, rose from 59,000 to 60,000.
+No limit, timing, workload or seed of a fault test changed. The cap on the manual's words, which is none, rose from 59,000 to 60,000, and is back.
 
 | test | change |
 |---|---|
@@ -954,3 +954,8 @@ None of these plays a fault.
 The meter's start, the span and the limit of five datagrams are the same. It now plays 200 meters and not one, and also bounds their copies in each second. A second reader found that real nodes can still show the old scene, so the old test is back, as the expected failure of [another bug](bugs/bug-lag-without-the-word.md).
 
 `a_plan_that_does_not_parse_cannot_redraw_the_screen` showed that its attack struck by finding it quoted. A plan is no longer quoted at all, which it now asserts. It makes the same attack by a folder's name too, with the former assertion.
+
+## Who read these
+
+A reader who wrote none of them checked each row from "With the count of five" on, as it stood at 61025b59. A second checked the later change to `a_plan_that_does_not_parse_cannot_redraw_the_screen`, and the simulator's `recalls_time`, which makes its judge stricter in the new plans alone. Nobody has read the rows that were made stricter again, the new test of rare polls, or the backups' later fixture.
+The first test of the planner's fix found `test_a_section_is_switched_and_back_with_no_move_and_earlier_rows_stay` weaker, since its refusal had prevented two faults. Those now have a test of their own.

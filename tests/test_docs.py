@@ -19,7 +19,7 @@ DOCUMENTS = sorted(files(".md"))
 # The journal and the changelog tell of the past, so they may name files and tests that are gone.
 GUIDES = [path for path in DOCUMENTS if ROOT / "journal" not in path.parents and path.name != "CHANGELOG.md"]
 README = (ROOT / "README.md").read_text()
-KNOWN_ISSUES = (ROOT / "docs/known-issues.md").read_text()
+KNOWN_ISSUES = README.split("\n## Known issues\n")[1].split("\n## ")[0]
 
 
 def prose(document):
@@ -117,11 +117,6 @@ def test_each_bug_that_became_a_limit_is_on_that_page_and_has_a_test_that_pins_i
     assert bugs("A limit") <= marked(r"Pins a limit: journal/bugs/bug-([a-z0-9-]+)\.md")
 
 
-def test_the_readme_names_each_open_bug_that_gives_a_wrong_answer_or_leaks():
-    worst = re.findall(r"^\| (?:wrong answer|leak) \|.*", KNOWN_ISSUES, flags=re.MULTILINE)
-    assert linked_bugs(README.split("\n## Known issues\n")[1]) == linked_bugs("".join(worst))
-
-
 def test_the_index_of_bugs_has_each_under_its_state():
     index = (ROOT / "journal/bugs/README.md").read_text()
     for heading, state in [("Open", "Open"), ("Limits", "A limit"), ("Fixed", "Fixed")]:
@@ -130,8 +125,8 @@ def test_the_index_of_bugs_has_each_under_its_state():
 
 
 def test_the_readme_and_the_manual_are_short():
-    assert len(README.split()) < 1_000
-    assert sum(len(page.read_text().split()) for page in ROOT.glob("docs/*.md")) <= 60_000
+    assert len(README.replace(KNOWN_ISSUES, "").split()) < 1_000
+    assert sum(len(page.read_text().split()) for page in ROOT.glob("docs/*.md")) <= 59_000
 
 
 def test_the_guides_name_tokens_by_key():

@@ -11,3 +11,5 @@
 **Test.** `test_a_feed_that_is_cut_off_leaves_the_figures_of_another_while_that_lives` fails without the fix.
 
 **Cost.** A lone feed says `stale` 5 s later. The broker still drops its figures on time.
+
+**Attack.** An independent test paused the broker for 7 s, which the feed took for the other's end. That [is not fixed](../finds-without-tests.md#readers).
