@@ -52,3 +52,7 @@ These were read, or seen once.
 - A meter's `--utility-ca`, the feed's `--mqtt-ca` and the system's authorities are read only once.
 - A tmpfs, or a second local disk, passes for a backup's other machine.
 - On a slow disk, old secrets once lasted 39 s.
+
+## One seed of the simulator
+
+Of the 1,000 seeds from 7310000, 7310011 fails, and does so on d9c22dcf too. A node restarts as all clocks jump 9 s ahead, and still admits 288 ms after a cutoff. Whether the node or the judge is wrong has not been traced.

@@ -4,7 +4,7 @@ This is the state of version 0.3.0, which is not yet released. The work since d9
 
 ## The worst first
 
-- **The new rule for blackouts lost saved readings under attack, twice.** [Both ways are closed](bugs/bug-damaged-anchor-allows-count.md), the second with no replay. One is left if a node is upgraded before its anchor, and has no test. A2 has gained [one limit](bugs/bug-restored-site-passes-for-blackout.md), by choice.
+- **The new rule for blackouts lost saved readings under attack, twice.** [Both ways are closed](bugs/bug-damaged-anchor-allows-count.md), and their scripts pass. One is left if a node is upgraded before its anchor, and has no test. A2 has gained [one limit](bugs/bug-restored-site-passes-for-blackout.md), by choice.
 - **Every set of fixes [was broken by its test](testing-the-fixes.md).** Most of what followed has not been attacked.
 - **A restore of an old backup can bring back a former key,** and the next run then removes the newer backup.
 - **The cure for a full network misses two rows,** and has run only on the rig. It needs new meters, and [makes some answers late](bugs/bug-crowded-meter-answers-late.md).
@@ -46,6 +46,10 @@ These are living meters' readings that were lost, on [the rig](crowding.md#measu
 
 Two of the three sharp runs fail `gridsum-lab check`, for dying meters whose datagrams the link dropped. The sizing table now asks for 200,000 a second. In one run each, ten million lost 1.2% beside liars that deny crowding, and meters of d9c22dcf lost 2.2% of 7.5 million.
 On busy cores, one run took 11.4 datagrams a reading, where the must is 8, and its totals came in time. [A slow lone holder](seal-wait.md) is waited for longer, and [one that hands nothing over](bugs/bug-stalled-lone-holder.md) is still left out.
+
+## Replays on a0a4a39b
+
+Of 43 scripts that had shown a bug, 42 pass. That of `--undo` gets the right refusals, but then stops: it exports a period that is not over, which [is now refused](bugs/bug-running-period-is-billed.md). That of busy cores was not among them. Of 1,000 new seeds, [one fails](finds-without-tests.md#one-seed-of-the-simulator), as it does on d9c22dcf.
 
 ## Not yet done
 
